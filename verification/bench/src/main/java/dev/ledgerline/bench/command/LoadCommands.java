@@ -39,7 +39,7 @@ final class LoadCommands {
                 names = "--fault",
                 paramLabel = "HARM:WHOM@SECOND[-SECOND]",
                 description =
-                        "kill, freeze or cut-off the sequencer or a follower, as in kill:sequencer@165. Repeatable.")
+                        "kill, freeze, cut-off, mute, deafen, slow, restart or join; the sequencer, a follower or all; as in kill:sequencer@165. Repeatable.")
         private List<String> faults = new ArrayList<>();
 
         Load(LoadSettings defaults) {
@@ -57,9 +57,9 @@ final class LoadCommands {
                 throw LedgerlineException.badRequest(
                         "A --fault must lie within the run's " + total.toSeconds() + " s.");
             }
-            if (settings.coordinators() == 1
-                    && parsed.stream().anyMatch(fault -> !fault.hitsSequencer() || fault.until() == null)) {
-                throw LedgerlineException.badRequest("This --fault needs --coordinators 2 or more.");
+            if (!parsed.stream().allMatch(fault -> fault.suits(settings.coordinators()))) {
+                throw LedgerlineException.badRequest(
+                        "This --fault needs --coordinators 2 or more, or a second at which it ends.");
             }
             return settings.withFaults(parsed);
         }

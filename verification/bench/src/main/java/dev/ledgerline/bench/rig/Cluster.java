@@ -6,16 +6,25 @@ import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.Launcher;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The coordinators under test. Starting them moves this process off their cores. */
 public final class Cluster implements AutoCloseable {
     private final Workspace workspace;
-    private final List<CoordinatorProcess> coordinators;
+    private final ClusterSettings settings;
+
+    /** By their places in the network, which has room for those that are to join. */
+    private final Map<Integer, CoordinatorProcess> started = new ConcurrentSkipListMap<>();
+
+    private final Collection<CoordinatorProcess> coordinators = started.values();
     private final Network network;
     private final Set<Integer> unresponsive = ConcurrentHashMap.newKeySet();
     private final long startNanos;
@@ -27,16 +36,15 @@ public final class Cluster implements AutoCloseable {
         if (settings.cold()) {
             Directories.evict(workspace.tableFolder());
         }
-        boolean gated = settings.faults().stream().anyMatch(fault -> fault.harm() == Fault.Harm.CUT_OFF);
-        this.network = new Network(workspace, settings.coordinators(), gated);
+        boolean gated =
+                settings.faults().stream().anyMatch(fault -> fault.harm().needsGates());
+        long joins = settings.faults().stream()
+                .filter(fault -> fault.harm() == Fault.Harm.JOIN)
+                .count();
+        this.settings = settings;
+        this.network = new Network(workspace, settings.coordinators() + (int) joins, gated);
         this.startNanos = System.nanoTime();
-        this.coordinators = IntStream.range(0, settings.coordinators())
-                .mapToObj(index -> new CoordinatorProcess(
-                        workspace,
-                        settings,
-                        settings.cores().share(index, settings.coordinators()),
-                        network.attachments().get(index)))
-                .toList();
+        IntStream.range(0, settings.coordinators()).forEach(this::start);
         coordinators.forEach(CoordinatorProcess::awaitHealthy);
     }
 
@@ -56,7 +64,10 @@ public final class Cluster implements AutoCloseable {
     }
 
     public String urls() {
-        return network.attachments().stream().map(Network.Attachment::url).collect(Collectors.joining(","));
+        return network.attachments().stream()
+                .limit(settings.coordinators())
+                .map(Network.Attachment::url)
+                .collect(Collectors.joining(","));
     }
 
     List<String> advertisedUrls() {
@@ -65,22 +76,44 @@ public final class Cluster implements AutoCloseable {
                 .toList();
     }
 
+    boolean hasStarted(int index) {
+        return started.containsKey(index);
+    }
+
     void harm(int index, Fault.Harm harm) {
-        unresponsive.add(index);
+        if (harm.lasts()) {
+            unresponsive.add(index);
+        }
         switch (harm) {
-            case KILL -> coordinators.get(index).kill();
-            case FREEZE -> coordinators.get(index).signal("STOP");
-            case CUT_OFF -> network.cutOff(index);
+            case KILL -> coordinator(index).kill();
+            case FREEZE -> coordinator(index).signal("STOP");
+            case CUT_OFF, MUTE, DEAFEN -> network.cutOff(index, harm);
+            case SLOW -> coordinator(index).throttle();
+            case RESTART -> coordinator(index).restart();
+            case JOIN -> start(index);
         }
     }
 
     void heal(int index, Fault.Harm harm) {
         switch (harm) {
-            case KILL -> coordinators.get(index).restartEmpty();
-            case FREEZE -> coordinators.get(index).signal("CONT");
-            case CUT_OFF -> network.reconnect(index);
+            case KILL -> coordinator(index).restartEmpty();
+            case FREEZE, SLOW -> coordinator(index).resume();
+            case CUT_OFF, MUTE, DEAFEN -> network.reconnect(index);
+            case RESTART, JOIN -> throw new IllegalArgumentException(harm + " does not last.");
         }
         unresponsive.remove(index);
+    }
+
+    private void start(int index) {
+        CpuSet cores = settings.cores().share(index, network.attachments().size());
+        started.put(
+                index,
+                new CoordinatorProcess(
+                        workspace, settings, cores, network.attachments().get(index)));
+    }
+
+    private CoordinatorProcess coordinator(int index) {
+        return Objects.requireNonNull(started.get(index));
     }
 
     public double secondsSinceStart() {
@@ -119,15 +152,14 @@ public final class Cluster implements AutoCloseable {
     }
 
     public List<String> log() {
-        return IntStream.range(0, coordinators.size())
-                .boxed()
-                .flatMap(index -> coordinators.get(index).log().stream().map(line -> index + ": " + line))
+        return started.keySet().stream()
+                .flatMap(index -> coordinator(index).log().stream().map(line -> index + ": " + line))
                 .toList();
     }
 
     @Override
     public void close() {
-        unresponsive.forEach(index -> coordinators.get(index).kill());
+        unresponsive.forEach(index -> coordinator(index).kill());
         coordinators.forEach(CoordinatorProcess::stop);
         network.close();
     }

@@ -4,6 +4,7 @@ import dev.ledgerline.command.Launcher;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator, started through the launcher like any other, with an empty local directory. Thread-safe. */
 final class CoordinatorProcess {
@@ -15,6 +16,7 @@ final class CoordinatorProcess {
     private final Path log;
     private final ProcessBuilder command;
     private volatile Process process;
+    private volatile @Nullable Process throttler;
 
     // Of the processes that were killed.
     private volatile long earlierPeakBytes;
@@ -71,10 +73,35 @@ final class CoordinatorProcess {
     }
 
     void kill() {
+        retire(() -> Launcher.awaitExit(process, Duration.ZERO));
+    }
+
+    /** Returns once the new process is ready. */
+    void restart() {
+        retire(this::stop);
+        process = workspace.start(command, log);
+        awaitHealthy();
+        Loopback.awaitAvailable(network.listen(), "/ready");
+    }
+
+    private void retire(Runnable end) {
         earlierPeakBytes = peakResidentBytes();
         Duration used = cpuTime();
-        Launcher.awaitExit(process, Duration.ZERO);
+        end.run();
         earlierCpuTime = used;
+    }
+
+    /** Lets it run for about 5 ms in 50, as a quota of processor time would. */
+    void throttle() {
+        String loop = "while kill -STOP $0; do sleep 0.045; kill -CONT $0; sleep 0.004; done";
+        throttler = workspace.start(new ProcessBuilder("sh", "-c", loop, Long.toString(process.pid())));
+    }
+
+    void resume() {
+        if (throttler != null) {
+            Launcher.awaitExit(throttler, Duration.ZERO);
+        }
+        signal("CONT");
     }
 
     void restartEmpty() {

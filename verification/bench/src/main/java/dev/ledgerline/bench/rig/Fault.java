@@ -5,32 +5,59 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Harm that a run does to one coordinator. The times count from the start of the warm-up.
+ * Harm that a run does to its coordinators. The times count from the start of the warm-up.
  *
  * @param until when it is undone, if it is: a killed coordinator then starts again with an empty local directory
  */
 public record Fault(
-        Harm harm,
-        boolean hitsSequencer,
-        Duration at,
-        @Nullable Duration until) {
+        Harm harm, Whom whom, Duration at, @Nullable Duration until) {
     public enum Harm {
         KILL,
         FREEZE,
         /** From clients, from the other coordinators, and from a relayed store. */
-        CUT_OFF
+        CUT_OFF,
+        /** The same for only what it sends. */
+        MUTE,
+        /** The same for only what it receives. */
+        DEAFEN,
+        /** It runs for a tenth of the time. */
+        SLOW,
+        /** SIGTERM, and a new start on its disk. Of several, each waits until the one before is ready. */
+        RESTART,
+        /** One more starts, which no client has been told of. */
+        JOIN;
+
+        boolean needsGates() {
+            return this == CUT_OFF || this == MUTE || this == DEAFEN;
+        }
+
+        boolean lasts() {
+            return this != RESTART && this != JOIN;
+        }
+    }
+
+    public enum Whom {
+        SEQUENCER,
+        FOLLOWER,
+        ALL
     }
 
     private static final String SECOND = "(\\d{1,6}(?:\\.\\d{1,3})?)";
-    private static final Pattern SYNTAX =
-            Pattern.compile("(kill|freeze|cut-off):(sequencer|follower)@" + SECOND + "(?:-" + SECOND + ")?");
+    private static final Pattern SYNTAX = Pattern.compile(
+            "(" + anyOf(Harm.values()) + "):(" + anyOf(Whom.values()) + ")@" + SECOND + "(?:-" + SECOND + ")?");
 
     public Fault {
         if (until != null && until.compareTo(at) <= 0) {
             throw LedgerlineException.badRequest("A --fault must end after it begins.");
+        }
+        if ((until != null && !harm.lasts()) || (harm == Harm.JOIN && whom != Whom.FOLLOWER)) {
+            throw LedgerlineException.badRequest(
+                    "A --fault that restarts or joins takes one time, as in restart:all@90 or join:follower@90.");
         }
     }
 
@@ -38,22 +65,40 @@ public record Fault(
         Matcher parts = SYNTAX.matcher(text);
         if (!parts.matches()) {
             throw LedgerlineException.badRequest(
-                    "--fault takes kill, freeze or cut-off, then sequencer or follower, then the second or seconds,"
-                            + " as in freeze:sequencer@160-170. It cannot be '" + text + "'.");
+                    "--fault takes %s, then %s, then the second or seconds, as in freeze:sequencer@160-170. It cannot be '%s'."
+                            .formatted(anyOf(Harm.values()), anyOf(Whom.values()), text));
         }
         return new Fault(
-                Harm.valueOf(parts.group(1).toUpperCase(Locale.ROOT).replace('-', '_')),
-                parts.group(2).equals("sequencer"),
+                named(Harm.class, parts.group(1)),
+                named(Whom.class, parts.group(2)),
                 duration(parts.group(3)),
                 parts.group(4) == null ? null : duration(parts.group(4)));
+    }
+
+    /** Whether so many coordinators have one for it to hit, and one that serves afterwards. */
+    public boolean suits(int coordinators) {
+        boolean leavesOne = until != null || !harm.lasts() || (whom != Whom.ALL && coordinators > 1);
+        return leavesOne && (coordinators > 1 || whom != Whom.FOLLOWER || harm == Harm.JOIN);
     }
 
     private static Duration duration(String seconds) {
         return Duration.ofMillis(Math.round(Double.parseDouble(seconds) * 1e3));
     }
 
+    private static <E extends Enum<E>> E named(Class<E> type, String word) {
+        return Enum.valueOf(type, word.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+
+    private static String wordFor(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    private static String anyOf(Enum<?>[] constants) {
+        return Stream.of(constants).map(Fault::wordFor).collect(Collectors.joining("|"));
+    }
+
     @Override
     public String toString() {
-        return harm.name().toLowerCase(Locale.ROOT).replace('_', '-') + (hitsSequencer ? ":sequencer" : ":follower");
+        return wordFor(harm) + ":" + wordFor(whom);
     }
 }

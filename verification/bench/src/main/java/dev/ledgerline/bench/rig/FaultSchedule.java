@@ -1,14 +1,15 @@
 package dev.ledgerline.bench.rig;
 
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.bench.Threads;
 import dev.ledgerline.client.TableClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /** Does each {@link Fault} to a cluster at its time. */
 public final class FaultSchedule implements AutoCloseable {
@@ -26,7 +27,7 @@ public final class FaultSchedule implements AutoCloseable {
     private final long startNanos;
     private final Set<Integer> harmed = ConcurrentHashMap.newKeySet();
     private final Threads threads = new Threads("fault");
-    private final List<Future<Done>> done;
+    private final List<Future<List<Done>>> done;
 
     public FaultSchedule(Cluster cluster, TableClient table, List<Fault> faults, long startNanos) {
         this.cluster = cluster;
@@ -38,21 +39,41 @@ public final class FaultSchedule implements AutoCloseable {
 
     /** Waits for all faults, and throws if one could not be done. */
     public List<Done> await() {
-        return done.stream().map(Threads::await).toList();
+        return done.stream().map(Threads::await).flatMap(List::stream).toList();
     }
 
-    private Done cause(Fault fault) {
+    private List<Done> cause(Fault fault) {
         Threads.sleepUntil(startNanos + fault.at().minus(LOOK_UP).toNanos());
-        int victim = choose(fault, awaitSequencer());
+        List<Integer> victims = victimsOf(fault);
         Threads.sleepUntil(startNanos + fault.at().toNanos());
-        long atMicros = (System.nanoTime() - startNanos) / 1_000;
-        cluster.harm(victim, fault.harm());
+        List<Done> hits = new ArrayList<>();
+        for (int victim : victims) {
+            hits.add(new Done(fault, victim, (System.nanoTime() - startNanos) / 1_000));
+            cluster.harm(victim, fault.harm());
+        }
         if (fault.until() != null) {
             Threads.sleep(fault.until().minus(fault.at()));
-            cluster.heal(victim, fault.harm());
-            harmed.remove(victim);
+            victims.forEach(victim -> cluster.heal(victim, fault.harm()));
         }
-        return new Done(fault, victim, atMicros);
+        if (fault.until() != null || !fault.harm().lasts()) {
+            victims.forEach(harmed::remove);
+        }
+        return hits;
+    }
+
+    private List<Integer> victimsOf(Fault fault) {
+        if (fault.whom() == Fault.Whom.ALL) {
+            return places().filter(cluster::hasStarted).boxed().toList();
+        }
+        String sequencer = awaitSequencer();
+        int victim = places().filter(index -> cluster.hasStarted(index) == (fault.harm() != Fault.Harm.JOIN))
+                .filter(index ->
+                        cluster.advertisedUrls().get(index).equals(sequencer) == (fault.whom() == Fault.Whom.SEQUENCER))
+                .filter(harmed::add)
+                .findFirst()
+                .orElseThrow(() -> LedgerlineException.badRequest(
+                        "The fault " + fault + " found no such coordinator that was still unharmed."));
+        return List.of(victim);
     }
 
     /** A table has none until its first commit. */
@@ -65,15 +86,8 @@ public final class FaultSchedule implements AutoCloseable {
         return sequencer;
     }
 
-    private int choose(Fault fault, String sequencer) {
-        List<String> urls = cluster.advertisedUrls();
-        for (int index = 0; index < urls.size(); index++) {
-            if (urls.get(index).equals(sequencer) == fault.hitsSequencer() && harmed.add(index)) {
-                return index;
-            }
-        }
-        throw new LedgerlineException(
-                ErrorCode.BAD_REQUEST, "The fault " + fault + " found no such coordinator that was still unharmed.");
+    private IntStream places() {
+        return IntStream.range(0, cluster.advertisedUrls().size());
     }
 
     @Override

@@ -43,16 +43,32 @@ public final class Loopback {
     /** Returns the body of a successful reply. */
     static String send(String method, InetSocketAddress address, String path) {
         try {
-            HttpURLConnection connection =
-                    (HttpURLConnection) URI.create(url(address) + path).toURL().openConnection(Proxy.NO_PROXY);
-            connection.setRequestMethod(method);
-            connection.setReadTimeout((int) PATIENCE.toMillis());
-            try (InputStream body = connection.getInputStream()) {
+            try (InputStream body = open(method, address, path).getInputStream()) {
                 return new String(body.readAllBytes(), StandardCharsets.UTF_8);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Waits for as long as a GET is answered with 503. */
+    static void awaitAvailable(InetSocketAddress address, String path) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        try {
+            while (open("GET", address, path).getResponseCode() == 503 && System.nanoTime() - deadline < 0) {
+                Threads.sleep(POLL.multipliedBy(10));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static HttpURLConnection open(String method, InetSocketAddress address, String path) throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create(url(address) + path).toURL().openConnection(Proxy.NO_PROXY);
+        connection.setRequestMethod(method);
+        connection.setReadTimeout((int) PATIENCE.toMillis());
+        return connection;
     }
 
     /** Waits until a server that is starting answers a GET with success. */

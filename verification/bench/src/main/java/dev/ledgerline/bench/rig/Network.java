@@ -34,9 +34,11 @@ final class Network implements AutoCloseable {
             @Nullable InetSocketAddress store) {}
 
     private static final int CLIENTS = -1;
+    private static final int STORE = -2;
 
     private final List<Gate> gates = new ArrayList<>();
-    private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> mute = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> deaf = ConcurrentHashMap.newKeySet();
     private final List<Attachment> attachments;
 
     Network(Workspace workspace, int coordinators, boolean gated) {
@@ -60,12 +62,22 @@ final class Network implements AutoCloseable {
         return attachments;
     }
 
-    void cutOff(int coordinator) {
-        cutOff.add(coordinator);
+    void cutOff(int coordinator, Fault.Harm how) {
+        if (how != Fault.Harm.DEAFEN) {
+            mute.add(coordinator);
+        }
+        if (how != Fault.Harm.MUTE) {
+            deaf.add(coordinator);
+        }
     }
 
     void reconnect(int coordinator) {
-        cutOff.remove(coordinator);
+        mute.remove(coordinator);
+        deaf.remove(coordinator);
+    }
+
+    private boolean isCut(int from, int to) {
+        return mute.contains(from) || deaf.contains(to);
     }
 
     private Attachment gate(
@@ -83,12 +95,12 @@ final class Network implements AutoCloseable {
                 Loopback.url(forClients),
                 "http://" + nameOf(index) + ":" + listen.getPort(),
                 hosts,
-                relay == null ? null : open(index, relay.getPort(), index, relay));
+                relay == null ? null : open(index, relay.getPort(), STORE, relay));
     }
 
     private InetSocketAddress open(int from, int port, int to, InetSocketAddress target) {
         Gate gate = new Gate(
-                new InetSocketAddress(hostFor(from), port), target, () -> cutOff.contains(from) || cutOff.contains(to));
+                new InetSocketAddress(hostFor(from), port), target, () -> isCut(from, to), () -> isCut(to, from));
         gates.add(gate);
         return new InetSocketAddress(hostFor(from), gate.port());
     }

@@ -110,8 +110,21 @@ class BenchCommandTest {
                 "minio is not on the PATH");
         Path kept = folder.resolve("kept");
 
-        assertThat(job("--profile=distant", "--files=20k", "--keep=" + kept, "--fault=cut-off:sequencer@1"))
-                .contains("on the distant store", "Fault cut-off:sequencer", "added p50", "answers are right");
+        assertThat(job(
+                        "--profile=distant",
+                        "--files=20k",
+                        "--keep=" + kept,
+                        "--fault=mute:sequencer@1",
+                        "--fault=join:follower@1",
+                        "--fault=slow:follower@1-2",
+                        "--fault=restart:follower@2"))
+                .contains(
+                        "on the distant store",
+                        "Fault mute:sequencer",
+                        "Fault join:follower (coordinator 3)",
+                        "Fault restart:follower",
+                        "added p50",
+                        "answers are right");
         List<Path> before = files(kept);
         assertThat(job("--profile=narrow", "--keep=" + kept, "--fault=freeze:follower@1-2", "--fault=kill:sequencer@1"))
                 .contains("20,000 live files", "Fault freeze:follower", "Fault kill:sequencer", "answers are right");
