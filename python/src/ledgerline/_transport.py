@@ -1,5 +1,6 @@
 """Sends requests to whichever coordinator answers, and tells a refusal from an unknown outcome."""
 
+import contextlib
 import http.client
 import itertools
 import json
@@ -14,6 +15,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from . import errors
+from ._members import AVOID_HEADER, DIGEST_HEADER, ID_HEADER, Coordinator, others_in
 
 # A coordinator that is silent for so long is left for the next. Each round doubles it, for work that is rightly slow.
 _SILENCE_SECONDS = 5.0
@@ -59,12 +61,14 @@ class Transport:
             raise errors.BadRequestError("Give the URL of at least one coordinator, such as http://127.0.0.1:7420.")
         if token and not re.fullmatch(r"[!-~]+", token):
             raise errors.BadRequestError("The token may hold only printable ASCII, without spaces.")
-        self._urls = [_coordinator(url) for url in urls]
+        self._given = [Coordinator(_coordinator(url)) for url in urls]
+        self._coordinators = self._given
+        self._digest: str | None = None
         self._credentials = {"Authorization": f"Bearer {token}"} if token else {}
-        uses_tls = any(url.scheme == "https" for url in self._urls)
+        uses_tls = any(each.url.scheme == "https" for each in self._given)
         self._tls = ssl.create_default_context(cafile=ca_cert) if uses_tls else None
         self._retry_seconds = retry_seconds
-        self._home = random.randrange(len(self._urls))
+        self._home = random.randrange(len(self._given))
 
     def send(self, request: Request) -> Reply:
         """Every copy of a write has the same key and headers. Once one may have landed, only success settles it."""
@@ -84,14 +88,17 @@ class Transport:
 
     def _repeat(self, request: Request, headers: dict[str, str], setbacks: list[_Setback]) -> Reply:
         deadline = None
-        count = len(self._urls)
+        coordinators = self._coordinators
+        count = len(coordinators)
         silence_seconds = _SILENCE_SECONDS
         for attempt, index in enumerate(itertools.count(self._home), 1):
             request.before_attempt()
-            url = self._urls[index % count]
+            coordinator = coordinators[index % count]
+            url = coordinator.url
             try:
-                reply = self._attempt(url, request, headers, silence_seconds + request.wait_seconds)
-                self._home = index % count
+                reply = self._ask(coordinator, request, headers, silence_seconds + request.wait_seconds)
+                self._home = (index % count) + (AVOID_HEADER in reply.headers)
+                self._learn(coordinator, reply.headers.get(DIGEST_HEADER))
                 return reply
             except _Setback as setback:
                 setbacks.append(setback)
@@ -102,6 +109,30 @@ class Transport:
                     silence_seconds = min(2 * silence_seconds, 600)
                     time.sleep(setback.pause_seconds + random.uniform(0, min(0.8, 0.1 * attempt / count)))
         raise errors.BusyError(f"No coordinator served the request. The last was {url.netloc}: {setbacks[-1]}")
+
+    def _learn(self, source: Coordinator, digest: str | None) -> None:
+        """The caller's request has succeeded, so nothing here may fail it."""
+        if digest is not None and digest != self._digest:
+            self._digest = digest
+            with contextlib.suppress(_Setback, errors.LedgerlineError, ValueError, LookupError, TypeError):
+                listing = self._ask(source, Request("GET", "/v1/members"), self._credentials, _SILENCE_SECONDS)
+                self._coordinators = self._given + others_in(listing.json(), source, self._given)
+
+    def _ask(self, coordinator: Coordinator, request: Request, headers: dict[str, str], seconds: float) -> Reply:
+        """A learned address gets the token only once it has named itself as that member."""
+        url, member = coordinator
+        if member is None:
+            return self._attempt(url, request, headers, seconds)
+        try:
+            found = self._attempt(url, Request("GET", "/health"), {}, _SILENCE_SECONDS).headers.get(ID_HEADER)
+        except (_Setback, errors.LedgerlineError) as failure:
+            raise _Setback(str(failure), may_have_landed=False) from failure
+        if found != member:
+            raise _Setback("another process has its address.", may_have_landed=False)
+        try:
+            return self._attempt(url, request, headers | {ID_HEADER: member}, seconds)
+        except (errors.UnauthorizedError, errors.ForbiddenError) as refusal:
+            raise _Setback(str(refusal), may_have_landed=False) from refusal
 
     def _attempt(
         self, url: urllib.parse.SplitResult, request: Request, headers: dict[str, str], timeout_seconds: float

@@ -29,6 +29,7 @@ public final class ClientBuilder {
     private final List<URI> coordinators;
     private @Nullable String token = environment("LEDGERLINE_TOKEN");
     private @Nullable Path authority;
+    private boolean discovers = true;
     private Duration retryFor = Duration.ofSeconds(60);
     private @Nullable Duration connectFor;
     private Consumer<LedgerlineException> onSetback = setback -> {};
@@ -54,6 +55,12 @@ public final class ClientBuilder {
     /** Trusts only the certificates in a PEM file. The default is {@code LEDGERLINE_CA_CERT}, or the JVM's own. */
     public ClientBuilder trust(Path pemFile) {
         this.authority = pemFile;
+        return this;
+    }
+
+    /** Whether the client learns of the store's other coordinators, and uses them too. It does by default. */
+    public ClientBuilder discover(boolean discovers) {
+        this.discovers = discovers;
         return this;
     }
 
@@ -89,7 +96,14 @@ public final class ClientBuilder {
 
     public LedgerlineClient connect() {
         return new LedgerlineClient(new Transport(new TransportSettings(
-                coordinators, token, tls(), retryFor, connectFor == null ? retryFor : connectFor, onSetback, onReply)));
+                coordinators,
+                discovers,
+                token,
+                tls(),
+                retryFor,
+                connectFor == null ? retryFor : connectFor,
+                onSetback,
+                onReply)));
     }
 
     private Supplier<SSLSocketFactory> tls() {

@@ -53,6 +53,7 @@ final class FakeCoordinator implements AutoCloseable {
     final CountDownLatch brokenUploads = new CountDownLatch(1);
     final CountDownLatch pinged = new CountDownLatch(1);
     volatile String keyRetention = "PT24H";
+    volatile Map<String, String> healthHeaders = Map.of();
     volatile boolean frozen;
     volatile boolean hangsUp;
     volatile String health = ok("{}");
@@ -143,6 +144,7 @@ final class FakeCoordinator implements AutoCloseable {
                     line.substring(colon + 1).strip());
         }
         if (start.get(1).equals("/health")) {
+            healthHeaders = headers;
             pinged.countDown();
             return frozen ? never() : health;
         }

@@ -1,6 +1,5 @@
 package dev.ledgerline.client.transport;
 
-import dev.ledgerline.api.Sequencing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,7 +39,7 @@ final class Attempt {
                 endpoint.connect(connection);
             }
             Response reply = new Response(this, connection.exchange(message()));
-            endpoint.heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
+            endpoint.heard(reply);
             waiting = false;
             return reply;
         } catch (IOException e) {

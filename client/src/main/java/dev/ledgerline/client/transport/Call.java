@@ -144,7 +144,14 @@ final class Call<T> {
                     throw unlessInDoubt(refusal);
                 }
             }
-            case BAD_REQUEST, TOO_LARGE, SPILL_CAP_EXCEEDED, UNAUTHORIZED, FORBIDDEN -> throw unlessInDoubt(refusal);
+            case UNAUTHORIZED, FORBIDDEN -> {
+                // A coordinator that the user did not name may have other tokens.
+                if (!race.answerer().isLearned()) {
+                    throw unlessInDoubt(refusal);
+                }
+                race.answerer().regardAs(Standing.DOWN);
+            }
+            case BAD_REQUEST, TOO_LARGE, SPILL_CAP_EXCEEDED -> throw unlessInDoubt(refusal);
             default -> throw refusal;
         }
         tried.add(race.first().endpoint());
@@ -162,7 +169,8 @@ final class Call<T> {
     }
 
     private void refuseUntrusted(Race race, SSLHandshakeException e) {
-        if (e.getCause() instanceof CertificateException) {
+        if (e.getCause() instanceof CertificateException
+                && !race.first().endpoint().isLearned()) {
             String url = race.first().endpoint().url();
             throw new LedgerlineException(
                     ErrorCode.UNAUTHORIZED,
@@ -201,7 +209,8 @@ final class Call<T> {
         }
         do {
             pause(Math.max(0, Math.min(leftMillis(patience), nextPauseMillis())));
-            if (tried.size() == endpoints.all().size() || endpoints.alternativeTo(Set.of()) != null) {
+            if (endpoints.all().stream().allMatch(each -> each.isLost() || tried.contains(each))
+                    || endpoints.alternativeTo(Set.of()) != null) {
                 tried.clear();
             }
         } while (leftMillis(patience) > 0 && !isCancelled() && !mayRepeatAt(endpoints.choose(tried), budget));

@@ -1,16 +1,19 @@
 package dev.ledgerline.client.transport;
 
+import dev.ledgerline.api.MemberList;
 import dev.ledgerline.api.Sequencing;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.LongSupplier;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator as this client knows it: its idle connections, its requests in flight and its standing. Thread-safe.
@@ -19,7 +22,13 @@ final class Endpoint {
     /** How long what a coordinator said of its load is believed, and how long it counts as in use. */
     private static final long LATELY_NANOS = Duration.ofSeconds(10).toNanos();
 
+    private static final long AVOID_AS_ASKED_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final URI address;
+
+    /** The id of the process that is expected here, unless the user gave this address. */
+    private final @Nullable String member;
+
     private final LongSupplier clock;
     private final TransportSettings settings;
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
@@ -30,10 +39,14 @@ final class Endpoint {
     private volatile long avoidedUntilNanos;
     private volatile long busyUntilNanos;
     private volatile Standing standing = Standing.TRUSTED;
+    private volatile boolean asksToBeAvoided;
+    private volatile @Nullable String digest;
+    private volatile @Nullable String takenDigest;
     private volatile boolean closed;
 
-    Endpoint(URI address, TransportSettings settings, LongSupplier clock) {
+    Endpoint(URI address, @Nullable String member, TransportSettings settings, LongSupplier clock) {
         this.address = address;
+        this.member = member;
         this.settings = settings;
         this.clock = clock;
         lastHeardNanos = clock.getAsLong();
@@ -43,6 +56,27 @@ final class Endpoint {
 
     String url() {
         return address.toString();
+    }
+
+    boolean isLearned() {
+        return member != null;
+    }
+
+    /** Anything may have taken such an address meanwhile, so only {@link Discovery} brings it back. */
+    boolean isLost() {
+        return isLearned() && standing == Standing.DOWN;
+    }
+
+    boolean leadsTo(MemberList.Member listed) {
+        return url().equalsIgnoreCase(listed.url()) && (member == null || member.equals(listed.id()));
+    }
+
+    /** The digest of its list of members, once for each change. */
+    @Nullable
+    String takeChangedDigest() {
+        String before = takenDigest;
+        takenDigest = digest;
+        return Objects.equals(before, takenDigest) ? null : takenDigest;
     }
 
     /** The most recently used idle connection, or one that is not yet connected. */
@@ -59,7 +93,10 @@ final class Endpoint {
         BasicClassicHttpRequest head = new BasicClassicHttpRequest(request.method(), (String) null);
         head.setPath(address.getRawPath() + request.target());
         head.addHeader("Host", address.getRawAuthority());
-        if (settings.token() != null) {
+        if (member != null) {
+            head.addHeader(MemberList.ID_HEADER, member);
+        }
+        if (settings.token() != null && !(isLearned() && request.equals(Request.HEALTH))) {
             head.addHeader("Authorization", "Bearer " + settings.token());
         }
         request.headers().forEach(head::addHeader);
@@ -114,6 +151,16 @@ final class Endpoint {
         lastHeardNanos = clock.getAsLong();
     }
 
+    void heard(Response reply) {
+        heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
+        digest = reply.header(MemberList.DIGEST_HEADER);
+        asksToBeAvoided = reply.header(MemberList.AVOID_HEADER) != null;
+    }
+
+    boolean asksToBeAvoided() {
+        return asksToBeAvoided;
+    }
+
     void refusedAsBusy(Duration believedFor) {
         busyUntilNanos = clock.getAsLong() + believedFor.toNanos();
     }
@@ -146,7 +193,10 @@ final class Endpoint {
     }
 
     boolean deservesAnotherChance() {
-        return standing != Standing.TRUSTED && clock.getAsLong() - avoidedUntilNanos >= 0;
+        long now = clock.getAsLong();
+        return standing == Standing.TRUSTED
+                ? asksToBeAvoided && now - lastHeardNanos > AVOID_AS_ASKED_NANOS
+                : !isLost() && now - avoidedUntilNanos >= 0;
     }
 
     /** Records what a probe found. */

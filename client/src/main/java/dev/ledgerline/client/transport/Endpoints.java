@@ -1,11 +1,14 @@
 package dev.ledgerline.client.transport;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +31,15 @@ final class Endpoints {
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
     // What counts against a coordinator. Each outweighs all below it.
-    private static final int DOWN = 8;
-    private static final int TRIED = 4;
+    private static final int LOST = 32;
+    private static final int DOWN = 16;
+    private static final int TRIED = 8;
+    private static final int UNREADY = 4;
     private static final int SPARED = 2;
     private static final int SLOW = 1;
 
     private final List<Endpoint> all;
+    private final TransportSettings settings;
     private final LongSupplier clock;
 
     // Guarded by this.
@@ -46,9 +52,10 @@ final class Endpoints {
 
     Endpoints(TransportSettings settings, LongSupplier clock) {
         this.clock = clock;
+        this.settings = settings;
         all = settings.coordinators().stream()
-                .map(address -> new Endpoint(address, settings, clock))
-                .toList();
+                .map(address -> new Endpoint(address, null, settings, clock))
+                .collect(Collectors.toCollection(CopyOnWriteArrayList::new));
         home = least(endpoint -> 0);
         long now = clock.getAsLong();
         movesAtNanos = endOfStay(now);
@@ -57,7 +64,31 @@ final class Endpoints {
     }
 
     List<Endpoint> all() {
-        return all;
+        return List.copyOf(all);
+    }
+
+    long nowNanos() {
+        return clock.getAsLong();
+    }
+
+    /** A listed member, which gets no requests until it is {@linkplain #add added}. */
+    Endpoint candidate(URI address, String member) {
+        return new Endpoint(address, member, settings, clock);
+    }
+
+    void add(Endpoint learned) {
+        all.add(learned);
+    }
+
+    /** Drops the learned coordinators that are down and out of use. Returns whether there were any. */
+    synchronized boolean forgetLost() {
+        List<Endpoint> lost = all.stream()
+                .filter(each -> each.isLost()
+                        && !each.wasUsedLately()
+                        && each.inFlight().isEmpty())
+                .toList();
+        lost.forEach(Endpoint::close);
+        return all.removeAll(lost);
     }
 
     /** Where a caller's next attempt goes. */
@@ -161,7 +192,9 @@ final class Endpoints {
         int alive = (int)
                 all.stream().filter(each -> each.standing() != Standing.DOWN).count();
         return endpoint -> (endpoint.standing() == Standing.DOWN ? DOWN : 0)
+                + (endpoint.isLost() ? LOST : 0)
                 + (tried.contains(endpoint) ? TRIED : 0)
+                + (endpoint.asksToBeAvoided() ? UNREADY : 0)
                 + (endpoint.sequencing().deservesSparingAmong(alive) ? SPARED : 0)
                 + (endpoint.standing() == Standing.SLOW ? SLOW : 0);
     }

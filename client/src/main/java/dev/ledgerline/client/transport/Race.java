@@ -72,6 +72,11 @@ final class Race {
         return request.isHedged() && !over && hedge == null;
     }
 
+    /** Where the reply came from. */
+    synchronized Endpoint answerer() {
+        return (hedge != null && hedgeReply != null ? hedge : first).endpoint();
+    }
+
     synchronized boolean wasHedged() {
         return hedge != null;
     }

@@ -31,7 +31,7 @@ public final class Transport implements AutoCloseable {
     Transport(TransportSettings settings, Endpoints endpoints) {
         this.settings = settings;
         this.endpoints = endpoints;
-        this.watchdog = new Watchdog(endpoints);
+        this.watchdog = new Watchdog(endpoints, settings.discovers());
     }
 
     /** For results that go on reading the reply, and close it themselves. */

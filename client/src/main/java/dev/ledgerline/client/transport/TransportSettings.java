@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whom a transport talks to, and for how long.
  *
+ * @param discovers whether the other coordinators of their store are used too
  * @param tls asked only when an {@code https} connection is opened, because loading a trust store is slow
  * @param retryFor how long a request is retried after its first failure
  * @param connectFor the same, while no coordinator has ever answered this client
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TransportSettings(
         List<URI> coordinators,
+        boolean discovers,
         @Nullable String token,
         Supplier<SSLSocketFactory> tls,
         Duration retryFor,

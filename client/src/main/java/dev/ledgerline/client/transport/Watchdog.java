@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rescues callers from coordinators that are frozen, cut off or slow. Requests have no time limit of their own, since a
@@ -58,6 +59,7 @@ final class Watchdog implements AutoCloseable {
     private static final Duration AVOID_SILENT_COORDINATOR = Duration.ofSeconds(1);
 
     private final Endpoints endpoints;
+    private final @Nullable Discovery discovery;
     private final ScheduledExecutorService ticker =
             new ScheduledThreadPoolExecutor(1, Watchdog::daemon, new ThreadPoolExecutor.DiscardPolicy());
     private final ExecutorService helpers = Executors.newCachedThreadPool(Watchdog::daemon);
@@ -70,7 +72,8 @@ final class Watchdog implements AutoCloseable {
     /** Only the ticker uses it. */
     private int lastTested;
 
-    Watchdog(Endpoints endpoints) {
+    Watchdog(Endpoints endpoints, boolean discovers) {
+        this.discovery = discovers ? new Discovery(endpoints) : null;
         this.endpoints = endpoints;
         ticks = ticker.scheduleWithFixedDelay(this::tick, IDLE_TICK_MILLIS, IDLE_TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -98,6 +101,9 @@ final class Watchdog implements AutoCloseable {
     }
 
     private void tick() {
+        if (discovery != null) {
+            discovery.lookIfDue(helpers);
+        }
         List<Endpoint> all = endpoints.all();
         all.forEach(this::look);
         if (all.stream().anyMatch(endpoint -> !endpoint.inFlight().isEmpty())) {

@@ -26,6 +26,7 @@ class EndpointsTest {
         return new Endpoints(
                 new TransportSettings(
                         TransportSettings.parse(urls),
+                        false,
                         null,
                         () -> null,
                         Duration.ZERO,

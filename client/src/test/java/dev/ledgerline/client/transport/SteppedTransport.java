@@ -13,7 +13,7 @@ public final class SteppedTransport {
     public SteppedTransport(String urls) {
         Duration patience = Duration.ofSeconds(30);
         TransportSettings settings = new TransportSettings(
-                TransportSettings.parse(urls), null, () -> null, patience, patience, setback -> {}, null);
+                TransportSettings.parse(urls), true, "secret", () -> null, patience, patience, setback -> {}, null);
         endpoints = new Endpoints(settings, nanos::get);
         transport = new Transport(settings, endpoints);
     }
@@ -21,6 +21,10 @@ public final class SteppedTransport {
     /** As if the coordinator had just refused a connection. */
     public void markDown(int coordinator) {
         endpoints.all().get(coordinator).avoid(Standing.DOWN, Duration.ZERO);
+    }
+
+    public int coordinators() {
+        return endpoints.all().size();
     }
 
     public void pass(Duration time) {

@@ -1,0 +1,26 @@
+package dev.ledgerline.api;
+
+import java.util.List;
+
+/**
+ * The living coordinators of a store, as one of them knows them.
+ *
+ * @param self the id of the one that answers
+ */
+public record MemberList(String self, List<Member> members) {
+    /** In replies, if there are several members. Its value changes when they do. */
+    public static final String DIGEST_HEADER = "Ledgerline-Members";
+
+    /** In the replies of a coordinator that would rather have its clients use another. */
+    public static final String AVOID_HEADER = "Ledgerline-Avoid";
+
+    /** In a request, the id of the only process that may serve it. In the reply to {@code /health}, that of its sender. */
+    public static final String ID_HEADER = "Ledgerline-Member";
+
+    /** One process, whose id is new with each start. */
+    public record Member(String id, String url, boolean ready) {}
+
+    public MemberList {
+        members = List.copyOf(members);
+    }
+}
