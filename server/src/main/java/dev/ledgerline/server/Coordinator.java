@@ -2,6 +2,7 @@ package dev.ledgerline.server;
 
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.table.Ledger;
@@ -19,6 +20,9 @@ import dev.ledgerline.server.monitor.Vitals;
 import dev.ledgerline.server.peer.HttpPeers;
 import dev.ledgerline.server.peer.MemberRoutes;
 import dev.ledgerline.server.peer.PeerRoutes;
+import dev.ledgerline.server.readiness.PlanSamples;
+import dev.ledgerline.server.readiness.Readiness;
+import dev.ledgerline.server.readiness.ReadinessRoutes;
 import dev.ledgerline.server.routes.Api;
 import dev.ledgerline.server.routes.VersionWatch;
 import dev.ledgerline.server.security.Guard;
@@ -46,6 +50,7 @@ public final class Coordinator implements AutoCloseable {
     private final Ledger ledger;
     private final Maintenance maintenance;
     private final VersionWatch watch;
+    private final Readiness readiness;
     private final Deque<AutoCloseable> parts;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
@@ -75,19 +80,23 @@ public final class Coordinator implements AutoCloseable {
 
         long coreBytes = config.heapBytes() - Admission.reservedBytes(config.heapBytes());
         Resources resources = own(Resources.open(coreBytes, config.localDir(), config.spillCapBytes()));
+        HttpPeers peers = own(new HttpPeers(url, tokens, tls, admission.threads()));
         ledger = Stores.openChecked(config.store(), resources, store -> {
-            Ledger opened =
-                    own(new Ledger(store, resources, own(new HttpPeers(url, tokens, tls, admission.threads()))));
+            Ledger opened = own(new Ledger(store, resources, peers));
             opened.beginLoading();
             return opened;
         });
 
+        readiness = own(new Readiness(ledger, peers::authorized));
+        PlanSamples samples = new PlanSamples();
+        ReadinessRoutes standing = new ReadinessRoutes(ledger, readiness, samples);
         watch = own(new VersionWatch(ledger, admission.reads()));
 
         Vitals vitals = new Vitals(resources, admission, listener::connections);
         Monitor monitor = new Monitor(requests, vitals, ledger, url, ledger.location());
         routes = Stream.of(
-                        Api.routes(ledger, resources, admission, watch),
+                        Api.routes(ledger, resources, admission, watch, samples),
+                        standing.routes(),
                         new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
                         new MemberRoutes(ledger, admission.followers()).routes(),
                         new IcebergCatalog(ledger, resources, admission).routes(),
@@ -96,7 +105,14 @@ public final class Coordinator implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         CommitRates rates = new CommitRates();
-        listener.serve(new Site(routes, guard::check, IcebergCatalog::errorFormat, rates::sequencing));
+        listener.serve(new Site(
+                routes,
+                (exchange, role) -> {
+                    standing.introduce(exchange);
+                    guard.check(exchange, role);
+                },
+                IcebergCatalog::errorFormat,
+                rates::sequencing));
         maintenance = own(Maintenance.start(ledger));
 
         Ticker ticker = own(new Ticker());
@@ -104,6 +120,8 @@ public final class Coordinator implements AutoCloseable {
             listener.enforceDeadlines();
             admission.uploads().cutOffStalled(resources.memory().isStarved(MemoryBudget.Use.COMMIT) ? 1 : 0);
         });
+        readiness.start();
+        ticker.every(Readiness.TICK, readiness::tick);
         ticker.every(Duration.ofMillis(50), watch::poll);
         ticker.every(Monitor.SAMPLE_PERIOD, monitor::sample);
         ticker.every(Duration.ofSeconds(1), () -> rates.sample(ledger.status()));
@@ -119,6 +137,10 @@ public final class Coordinator implements AutoCloseable {
     /** Where clients and other coordinators reach this one, without a trailing slash. */
     public String url() {
         return url;
+    }
+
+    Members members() {
+        return ledger.members();
     }
 
     List<Route> routes() {
@@ -138,6 +160,7 @@ public final class Coordinator implements AutoCloseable {
             return;
         }
         LOG.info("Stopping: finishing the requests in flight");
+        closeNow(readiness);
         listener.refuseNewRequests();
         watch.stop();
         long unfinished = listener.awaitRequests(DRAIN_TIME);

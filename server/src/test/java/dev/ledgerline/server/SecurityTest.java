@@ -64,7 +64,8 @@ class SecurityTest {
             assertThat(routes.stream()
                             .filter(route -> route.role() == Role.ANYONE)
                             .map(Route::path))
-                    .containsExactlyInAnyOrder("/", "/assets/{name}", "/openapi.json", "/health", "/internal/ping");
+                    .containsExactlyInAnyOrder(
+                            "/", "/assets/{name}", "/openapi.json", "/health", "/ready", "/internal/ping");
             assertThat(routes.stream()
                             .filter(route ->
                                     route.role() == Role.READ && !route.method().equals("GET"))

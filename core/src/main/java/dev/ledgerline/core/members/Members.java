@@ -81,6 +81,7 @@ public final class Members {
     private volatile @Nullable Long listedNanos;
     private volatile boolean hasJoined;
     private volatile boolean isReady = true;
+    private volatile boolean isWarm;
     private volatile @Nullable List<Member> all;
 
     /** @param address empty if this process is no coordinator */
@@ -97,13 +98,24 @@ public final class Members {
     }
 
     public Member self() {
-        return new Member(id, address.get(), true, new Report(isReady));
+        return new Member(id, address.get(), true, new Report(isReady, isWarm));
     }
 
     /** The others learn it with their next greeting. */
     public synchronized void setReady(boolean ready) {
         isReady = ready;
         all = null;
+    }
+
+    public synchronized void setWarm() {
+        isWarm = true;
+        all = null;
+    }
+
+    /** Whether the store has been asked for the others, and each has been greeted once. */
+    public synchronized boolean hasMetAll() {
+        return listedNanos != null
+                && others.values().stream().allMatch(other -> other.report != null || !other.isAlive());
     }
 
     /** This process, and the others that have answered in the last ten minutes: one for each address, in order. No I/O. */

@@ -1,7 +1,5 @@
 package dev.ledgerline.server.monitor;
 
-import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.StoreHeader;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.http.Exchange;
@@ -18,7 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 
-/** Health, metrics and the status page's data. All are answered without a lane, so that overload can be seen. */
+/** Metrics and the status page's data. All are answered without a lane, so that overload can be seen. */
 public final class Monitor {
     public static final Duration SAMPLE_PERIOD = Duration.ofSeconds(1);
 
@@ -27,7 +25,6 @@ public final class Monitor {
 
     private final RequestMetrics requests;
     private final Vitals vitals;
-    private final Ledger ledger;
     private final String url;
     private final String store;
     private final Instant started = Instant.now();
@@ -59,7 +56,6 @@ public final class Monitor {
     public Monitor(RequestMetrics requests, Vitals vitals, Ledger ledger, String url, String store) {
         this.requests = requests;
         this.vitals = vitals;
-        this.ledger = ledger;
         this.url = url;
         this.store = store;
         requests.registry.register(new StateMetrics(vitals, ledger));
@@ -67,7 +63,6 @@ public final class Monitor {
 
     public List<Route> routes() {
         return List.of(
-                Route.of("health", "GET /health", Role.ANYONE, this::sendHealth),
                 Route.of("metrics", "GET /metrics", Role.READ, this::sendMetrics),
                 Route.of("status", "GET /status", Role.READ, exchange -> exchange.sendJson(200, status())));
     }
@@ -106,14 +101,6 @@ public final class Monitor {
                 vitals.connections().getAsInt(),
                 lanes,
                 List.copyOf(samples));
-    }
-
-    private void sendHealth(Exchange exchange) {
-        if (!ledger.canRead()) {
-            exchange.setHeader(StoreHeader.NAME, StoreHeader.UNREACHABLE);
-            throw LedgerlineException.busy("This coordinator cannot reach its store. Use another one.");
-        }
-        exchange.sendJson(200, Map.of("status", "ok"));
     }
 
     private void sendMetrics(Exchange exchange) {

@@ -193,7 +193,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
                 });
     }
 
-    private Request authorized(String url) {
+    /** A request to a coordinator, with this one's token. */
+    public Request authorized(String url) {
         start();
         Request request = http.newRequest(url);
         if (tokens != null) {

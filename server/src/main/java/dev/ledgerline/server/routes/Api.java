@@ -4,6 +4,7 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Route;
+import dev.ledgerline.server.readiness.PlanSamples;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,12 +12,13 @@ import java.util.stream.Stream;
 public final class Api {
     private Api() {}
 
-    public static List<Route> routes(Ledger ledger, Resources resources, Admission lanes, VersionWatch watch) {
+    public static List<Route> routes(
+            Ledger ledger, Resources resources, Admission lanes, VersionWatch watch, PlanSamples samples) {
         Tables tables = new Tables(ledger, resources);
         ChangeReceiver receiver = new ChangeReceiver(tables, resources.cores(), lanes);
         return Stream.of(
                         new CommitRoutes(tables, receiver, lanes).routes(),
-                        new PlanRoutes(tables, lanes).routes(),
+                        new PlanRoutes(tables, lanes, samples).routes(),
                         new TableRoutes(tables, lanes).routes(),
                         new MergeRoutes(tables, receiver, lanes).routes(),
                         new HistoryRoutes(tables, watch, lanes).routes(),

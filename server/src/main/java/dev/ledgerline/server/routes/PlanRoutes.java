@@ -20,6 +20,7 @@ import dev.ledgerline.server.http.Parameters;
 import dev.ledgerline.server.http.RequestBody;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
+import dev.ledgerline.server.readiness.PlanSamples;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +28,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Scan plans: whole, in splits, or explained. */
-record PlanRoutes(Tables tables, Admission lanes) {
+record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
     private static final Pattern KEY_SET = Pattern.compile("KEY_SET", Pattern.CASE_INSENSITIVE);
     private static final int DEFAULT_FILES_PER_SPLIT = 10_000;
 
@@ -78,6 +79,7 @@ record PlanRoutes(Tables tables, Admission lanes) {
     /** Plans on the same columns are slow together, as they are while an index is built. So are all that replay. */
     private void enqueue(Exchange exchange, PlanRequest request) {
         String where = Objects.requireNonNullElse(request.where(), "");
+        samples.note(exchange.table(), request, exchange.header("Accept"));
         exchange.setKind(
                 request.at().isNewest() ? "newest" + ConditionWords.of(where).hashCode() : "older");
         boolean split = request.from() != null || request.to() != null;

@@ -1,0 +1,2 @@
+/** When a coordinator wants traffic, and what it does to get ready for it. */
+package dev.ledgerline.server.readiness;
