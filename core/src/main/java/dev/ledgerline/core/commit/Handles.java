@@ -46,18 +46,10 @@ public final class Handles {
                     throw LedgerlineException.badRequest(
                             "Run " + run.id() + " names a slot that the log has not reached.");
                 }
-                storage.resources().cores().inTurn(Effort.costly(), () -> {
-                    storage.runs().open(run).verify();
-                    return run;
-                });
             }
-            RunFit fit = new RunFit(state.definition());
-            change.adds().forEach(run -> fit.checkStreams(storage.runs().open(run)));
-            readPaths(storage, runs, "The handle", (entry, run) -> {
-                PathRules.check(entry.pathBytes(), entry.pathLength());
-                if (run < change.adds().size()) {
-                    fit.checkEntry(entry);
-                }
+            storage.resources().cores().inTurn(Effort.bulk(), () -> {
+                check(storage, new RunFit(state.definition()), change);
+                return change;
             });
             return new Change(
                     renamed(storage, change.adds()),
@@ -71,6 +63,18 @@ public final class Handles {
 
             throw new LedgerlineException(ErrorCode.BAD_REQUEST, "The handle cannot be used. " + e.detail(), e);
         }
+    }
+
+    private static void check(Storage storage, RunFit fit, Change change) {
+        List<RunRef> runs = change.runs().toList();
+        runs.forEach(run -> storage.runs().open(run).verify(storage.resources().cores()::yieldToUrgent));
+        change.adds().forEach(run -> fit.checkStreams(storage.runs().open(run)));
+        readPaths(storage, runs, "The handle", (entry, run) -> {
+            PathRules.check(entry.pathBytes(), entry.pathLength());
+            if (run < change.adds().size()) {
+                fit.checkEntry(entry);
+            }
+        });
     }
 
     /** Refuses them as a bad request if two of the runs hold one path. */

@@ -80,15 +80,17 @@ public final class Contradictions {
         return leaves;
     }
 
-    /** Fills the empty {@code marks} with the values of {@link StreamId#SUSPECTS}. */
+    /** Fills the empty {@code marks} with the values of {@link StreamId#SUSPECTS}. It is done with one leaf before the next. */
     void markSuspects(LongVector marks) {
+        BitSet records = new BitSet(0);
         for (Leaf leaf : leaves) {
             BitSet rows = outOfOrder(leaf, Reach.EXACT);
             for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
                 marks.set(row, marks.isPresent(row) ? ANY_LEAF : leaf.ordinal);
             }
+            findRecordCounts(leaf, records);
         }
-        recordCounts().stream().forEach(row -> marks.set(row, ANY_LEAF));
+        records.stream().forEach(row -> marks.set(row, ANY_LEAF));
     }
 
     /** The rows whose bounds are out of order, or bound values of which the counts say that there are none. */
@@ -101,20 +103,22 @@ public final class Contradictions {
     /** The rows in which some leaf has more nulls than there are records, or has bounds and no values. */
     BitSet recordCounts() {
         BitSet rows = new BitSet();
-        for (Leaf leaf : leaves) {
-            BitSet valueless = reachingRecords(leaf);
-            if (!valueless.isEmpty()) {
-                rows.or(boundingNothing(leaf, valueless));
-                LongVector records = (LongVector) values.apply(StreamId.NUM_RECORDS);
-                LongVector nulls = (LongVector) values.apply(StreamId.nullCount(leaf.ordinal));
-                for (int row = valueless.nextSetBit(0); row >= 0; row = valueless.nextSetBit(row + 1)) {
-                    if (nulls.isPresent(row) && nulls.get(row) > records.get(row)) {
-                        rows.set(row);
-                    }
+        leaves.forEach(leaf -> findRecordCounts(leaf, rows));
+        return rows;
+    }
+
+    private void findRecordCounts(Leaf leaf, BitSet rows) {
+        BitSet valueless = reachingRecords(leaf);
+        if (!valueless.isEmpty()) {
+            rows.or(boundingNothing(leaf, valueless));
+            LongVector records = (LongVector) values.apply(StreamId.NUM_RECORDS);
+            LongVector nulls = (LongVector) values.apply(StreamId.nullCount(leaf.ordinal));
+            for (int row = valueless.nextSetBit(0); row >= 0; row = valueless.nextSetBit(row + 1)) {
+                if (nulls.isPresent(row) && nulls.get(row) > records.get(row)) {
+                    rows.set(row);
                 }
             }
         }
-        return rows;
     }
 
     /** The rows with at least as many nulls as records, which includes all that have no records. */

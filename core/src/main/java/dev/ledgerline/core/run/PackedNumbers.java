@@ -2,6 +2,8 @@ package dev.ledgerline.core.run;
 
 import static dev.ledgerline.core.run.Checks.check;
 
+import java.util.Arrays;
+
 /** A sequence that {@link BitPacking} wrote, where it lies: each value is {@code base + step * x}. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record PackedNumbers(byte[] bytes, int start, int width, long base, long step) {
@@ -22,9 +24,17 @@ public record PackedNumbers(byte[] bytes, int start, int width, long base, long 
 
     /** Puts the values {@code [from, to)} at the front of {@code into}. */
     public void unpack(int from, int to, long[] into) {
+        unpack(from, to, into, 0);
+    }
+
+    void unpack(int from, int to, long[] into, int at) {
+        if (width == 0) {
+            Arrays.fill(into, at, at + to - from, base);
+            return;
+        }
         long mask = mask();
         int bit = from * width;
-        for (int i = 0; i < to - from; i++, bit += width) {
+        for (int i = at, end = at + to - from; i < end; i++, bit += width) {
             into[i] = base + step * (LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7) & mask);
         }
     }

@@ -200,7 +200,12 @@ public final class Run {
      * and bounds match the rows. For runs that someone else wrote.
      */
     public void verify() {
-        verifier().verify();
+        verify(() -> {});
+    }
+
+    /** The same, with a {@code pause} between slices of the work. */
+    public void verify(Runnable pause) {
+        verifier().verify(pause);
         keyIndexes.verify();
     }
 

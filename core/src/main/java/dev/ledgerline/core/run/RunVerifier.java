@@ -1,8 +1,10 @@
 package dev.ledgerline.core.run;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Reads a whole run back from the store. It keeps what it needs itself, since its run must bypass the cache. */
@@ -15,6 +17,11 @@ final class RunVerifier {
     private final BlockReader blocks = new BlockReader();
     private final Vector[] vectors = Kind.newVectors();
     private final Map<StreamId, Bounds> partBounds = new HashMap<>();
+
+    /** As the open part states them. */
+    private final Map<StreamId, Bounds> blockBounds = new HashMap<>();
+
+    private final DecodedBlock decoded = new DecodedBlock(blocks);
     private int[] presentRows = {};
 
     RunVerifier(Run uncached) {
@@ -66,21 +73,25 @@ final class RunVerifier {
     }
 
     /** Checks that all that helps to skip rows agrees with the rows. Reading them checks sums and order. */
-    void verify() {
+    void verify(Runnable pause) {
         for (int index = 0; index < run.partCount(); index++) {
             Part part = run.part(index);
             part.prefetch();
+            blockBounds.clear();
             for (int segment = 0; segment < part.segments().zones(); segment++) {
+                pause.run();
                 verifySegment(part, segment);
             }
             require(isAt(part.segments(), part.segments().zones()), part.object, "its last path is misstated");
-            for (List<StreamId> band : Band.divide(part.streams())) {
-                verifyBand(part, index, band);
-            }
-            for (int block = 0; block < part.blockCount() && part.footer.hasMarks(); block++) {
-                verifyMarks(part, block);
+            for (int block = 0; block < part.blockCount(); block++) {
+                verifyBlock(part, block, pause);
             }
             if (run.hasManifest()) {
+                for (StreamId stream : knownStreams(part)) {
+                    partBounds
+                            .computeIfAbsent(stream, same -> Bounds.empty(stream.kind(), run.partCount()))
+                            .cover(index, blockBounds.computeIfAbsent(stream, part::bounds), 0, part.blockCount());
+                }
                 boolean isListed = run.manifest()
                                 .keys()
                                 .paths()
@@ -111,34 +122,42 @@ final class RunVerifier {
         }
     }
 
-    /** Block by block, since the streams of a band share their reads. */
-    private void verifyBand(Part part, int index, List<StreamId> streams) {
-        if (part.blockCount() == 1 && !run.hasManifest()) {
-            // Such a run states no bounds at all, so the block need only be readable.
-            streams.forEach(
-                    stream -> blocks.read(part, stream, 0, vectors[stream.kind().code()]));
-            return;
+    private static List<StreamId> knownStreams(Part part) {
+        return Band.divide(part.streams()).stream().flatMap(List::stream).toList();
+    }
+
+    /** The search for contradictions decodes most streams, and their bounds are checked on its way. */
+    private void verifyBlock(Part part, int block, Runnable pause) {
+        Set<StreamId> unchecked = new LinkedHashSet<>(knownStreams(part));
+        if (part.footer.hasMarks()) {
+            LongVector marks = decoded.marks(part, block, (stream, values) -> {
+                if (unchecked.remove(stream)) {
+                    verifyBounds(part, block, stream, values);
+                    pause.run();
+                }
+            });
+            verifyMarks(part, block, marks);
         }
-        List<Bounds> stated = streams.stream().map(part::bounds).toList();
-        // The bounds of a lone block are not stored, so they have just been worked out from its rows.
-        for (int block = 0; block < part.blockCount() && part.blockCount() > 1; block++) {
-            for (int i = 0; i < streams.size(); i++) {
-                Vector values = vectors[streams.get(i).kind().code()];
-                blocks.read(part, streams.get(i), block, values);
-                presentRows = presentRows.length < values.size ? new int[values.size] : presentRows;
-                Bounds actual = Bounds.of(values, presentRows);
-                require(stated.get(i).sameZone(block, actual, 0), part.object, "a block's bounds are misstated");
-            }
-        }
-        for (int i = 0; i < streams.size() && run.hasManifest(); i++) {
-            partBounds
-                    .computeIfAbsent(streams.get(i), stream -> Bounds.empty(stream.kind(), run.partCount()))
-                    .cover(index, stated.get(i), 0, part.blockCount());
+        for (StreamId stream : unchecked) {
+            Vector values = vectors[stream.kind().code()];
+            blocks.read(part, stream, block, values);
+            verifyBounds(part, block, stream, values);
         }
     }
 
-    private void verifyMarks(Part part, int block) {
-        LongVector actual = new SuspectBlocks(part, blocks).marks(block);
+    /** The bounds of a lone block are not stored, so it need only be readable. */
+    private void verifyBounds(Part part, int block, StreamId stream, Vector values) {
+        if (part.blockCount() > 1) {
+            presentRows = presentRows.length < values.size ? new int[values.size] : presentRows;
+            Bounds stated = blockBounds.computeIfAbsent(stream, part::bounds);
+            require(
+                    stated.sameZone(block, Bounds.of(values, presentRows), 0),
+                    part.object,
+                    "a block's bounds are misstated");
+        }
+    }
+
+    private void verifyMarks(Part part, int block, LongVector actual) {
         Vector stated = vectors[Kind.LONG.code()];
         blocks.read(part, StreamId.SUSPECTS, block, stated);
         for (int row = 0; row < actual.size; row++) {

@@ -4,9 +4,7 @@ import dev.ledgerline.core.run.Contradictions.Leaf;
 import dev.ledgerline.core.run.Contradictions.Reach;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -16,8 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class SuspectBlocks {
     private final Part part;
-    private final BlockReader reader;
-    private final Map<StreamId.Role, Decoded> decoded = new EnumMap<>(StreamId.Role.class);
+    private final DecodedBlock decoded;
 
     /** Rows of the run. Neither bitmap may be changed. */
     record Found(RoaringBitmap counts, RoaringBitmap countsOrBounds) implements Retained {
@@ -27,11 +24,9 @@ final class SuspectBlocks {
         }
     }
 
-    private record Decoded(StreamId stream, int block, Vector values) {}
-
     SuspectBlocks(Part part, BlockReader reader) {
         this.part = part;
-        this.reader = reader;
+        this.decoded = new DecodedBlock(reader);
     }
 
     /** Whether a zone of {@link StreamId#SUSPECTS} has a mark that may concern the leaf. */
@@ -93,10 +88,7 @@ final class SuspectBlocks {
 
     /** Works out a block's marks from its statistics. */
     LongVector marks(int block) {
-        LongVector marks = new LongVector();
-        in(Contradictions.leavesOf(part.streams()), block).markSuspects(marks);
-        marks.extendTo(part.blockRows(block));
-        return marks;
+        return decoded.marks(part, block, (stream, values) -> {});
     }
 
     boolean isSuspect(int block, long leaf) {
@@ -124,20 +116,7 @@ final class SuspectBlocks {
     }
 
     private Contradictions in(List<Leaf> leaves, int block) {
-        return new Contradictions(leaves, stream -> read(stream, block));
-    }
-
-    private Vector read(StreamId stream, int block) {
-        Decoded last = decoded.get(stream.role());
-        if (last == null || last.block() != block || !last.stream().equals(stream)) {
-            Vector values = last != null && last.values().kind() == stream.kind()
-                    ? last.values()
-                    : stream.kind().newVector();
-            reader.read(part, stream, block, values);
-            last = new Decoded(stream, block, values);
-            decoded.put(stream.role(), last);
-        }
-        return last.values();
+        return new Contradictions(leaves, decoded.open(part, block, (stream, values) -> {}));
     }
 
     private void add(BitSet rowsOfBlock, int block, RoaringBitmap rowsOfRun) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class TileReader {
         into.clear();
         into.extendTo(to - from);
         int wanted = stream.code();
-        Vector values = decoded[stream.kind().code()];
+
         for (int row = from; row < to; ) {
             Strip strip = part.strip(Band.numberOf(stream), row);
             int end = Math.min(to, strip.endRow());
@@ -37,11 +38,23 @@ final class TileReader {
                     int start = strip.firstRowOf(number);
                     int first = Math.max(row, start);
                     int rows = strip.rowsIn(number);
-                    ranges.read(vector, rows, first - start, Math.min(rows, end - start), values);
-                    into.copyAll(first - from, values);
+                    decode(rows, first - start, Math.min(rows, end - start), into, first - from);
                 }
             }
             row = end;
+        }
+    }
+
+    /** Puts the open vector's rows {@code [from, to)} at {@code at}. Whole numbers without gaps go straight there. */
+    private void decode(int rows, int from, int to, Vector into, int at) {
+        if (into instanceof LongVector numbers && vector.bytes[vector.position] == VectorEncoder.ALL_PRESENT) {
+            vector.skip(1);
+            PackedNumbers.readFrom(vector, rows).unpack(from, to, numbers.values, at);
+            Arrays.fill(into.present, at, at + to - from, true);
+        } else {
+            Vector values = decoded[into.kind().code()];
+            ranges.read(vector, rows, from, to, values);
+            into.copyAll(at, values);
         }
     }
 

@@ -7,12 +7,22 @@ public final class Effort {
     /** Several times what a small plan or commit takes, also before its code has been compiled. */
     static final long CHEAP_NANOS = 8_000_000;
 
+    /** All work that has taken this long is served alike. */
+    static final long BULK_NANOS = 4_000_000_000L;
+
     private final AtomicLong spentNanos = new AtomicLong();
     private volatile boolean isKnownCostly;
 
     public static Effort costly() {
         Effort effort = new Effort();
         effort.markCostly();
+        return effort;
+    }
+
+    /** For one of hundreds of like pieces, such as a merge's results. Each alone would pass for modest, and go before large plans. */
+    public static Effort bulk() {
+        Effort effort = costly();
+        effort.add(BULK_NANOS);
         return effort;
     }
 
