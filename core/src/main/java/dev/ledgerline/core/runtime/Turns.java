@@ -19,8 +19,11 @@ public final class Turns {
     /** A core is kept free for this long after cheap work. */
     private static final long RESERVED_NANOS = 1_000_000_000;
 
-    /** A waiter counts as having come later by a quarter of what it has cost, up to this. */
-    private static final long LONGEST_HANDICAP_NANOS = 20_000_000;
+    /** A waiter counts as having come later by this, for each doubling of what it has cost. */
+    private static final long HANDICAP_NANOS = 2_000_000;
+
+    /** Handing a turn over takes a tenth of a slice, so work keeps it this much longer from work that is no cheaper. */
+    private static final long HOLDER_LEAD_NANOS = 8_000_000;
 
     private static final int BORDERLINE_PART_OF_PATIENCE = 25;
 
@@ -40,7 +43,7 @@ public final class Turns {
     private final Queue<Waiter> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.rankNanos - b.rankNanos));
     private int costlyRunning;
 
-    private record Waiter(long rankNanos, Semaphore admitted) {}
+    private record Waiter(long rankNanos, long handicapNanos, Semaphore admitted) {}
 
     private enum Turn {
         NONE,
@@ -127,9 +130,14 @@ public final class Turns {
      * @param isHeld whether the caller has a turn, which it keeps unless another has a better claim
      */
     private long takeCostlyTurn(Effort effort, boolean isHeld) {
-        long handicapNanos = Math.min(LONGEST_HANDICAP_NANOS, effort.spentNanos() / 4);
-        Waiter waiter = new Waiter(nanoClock.getAsLong() + handicapNanos, new Semaphore(0));
+        long handicapNanos = handicapOf(effort);
+        Waiter waiter;
         synchronized (this) {
+            boolean leads = isHeld && !waiting.isEmpty() && waiting.element().handicapNanos >= handicapNanos;
+            waiter = new Waiter(
+                    nanoClock.getAsLong() + handicapNanos - (leads ? HOLDER_LEAD_NANOS : 0),
+                    handicapNanos,
+                    new Semaphore(0));
             costlyRunning -= isHeld ? 1 : 0;
             waiting.add(waiter);
             admit();
@@ -142,6 +150,11 @@ public final class Turns {
             costlyRunning += waiting.remove(waiter) ? 1 : 0;
         }
         return longest.toNanos();
+    }
+
+    private static long handicapOf(Effort effort) {
+        long multiple = Math.min(effort.spentNanos(), Effort.BULK_NANOS) / Effort.CHEAP_NANOS;
+        return HANDICAP_NANOS * (Long.SIZE - Long.numberOfLeadingZeros(multiple));
     }
 
     private synchronized void endCostlyTurn() {

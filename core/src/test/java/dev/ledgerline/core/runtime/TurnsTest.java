@@ -61,6 +61,19 @@ class TurnsTest {
     }
 
     @Test
+    void aLargePlanGoesBeforeTheSmallPiecesOfBulkWork() {
+        turns.inTurn(new Effort(), () -> true);
+        Semaphore holder = start("holder", Effort.bulk());
+        start("result", Effort.bulk()).release();
+        start("whole day", spent(700)).release();
+
+        holder.release();
+
+        await(() -> begun.size() == 3);
+        assertThat(begun).containsExactly("holder", "whole day", "result");
+    }
+
+    @Test
     void workThatProvesCostlyGivesUpItsCheapTurn() {
         for (int i = 0; i < 2; i++) {
             start("costly", new Effort(), () -> {
