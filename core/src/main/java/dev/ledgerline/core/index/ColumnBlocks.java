@@ -17,6 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class ColumnBlocks {
     private static final int FEWEST_SAMPLES = 256;
+    private static final int ROWS_PER_SAMPLED_BLOCK = 2 * Part.MAX_BLOCK_ROWS;
     private static final int FEWEST_SAMPLED_BLOCKS = 16;
     private static final int MOST_SAMPLED_BLOCKS = 512;
 
@@ -51,7 +52,7 @@ final class ColumnBlocks {
 
     private void takeSample() {
         int blocks = Math.min(
-                1 + run.rows() / Part.MAX_BLOCK_ROWS,
+                1 + run.rows() / ROWS_PER_SAMPLED_BLOCK,
                 Math.min(MOST_SAMPLED_BLOCKS, FEWEST_SAMPLED_BLOCKS + run.rows() / Part.MAX_ROWS));
         int[] places = new int[blocks];
         Arrays.setAll(places, i -> (int) ((2L * i + 1) * run.rows() / (2L * blocks)));

@@ -55,6 +55,9 @@ final class CurveSorter {
         }
         long expectedBytes = source.expectedRecords() * weightOf(chunk) / chunk.count();
         allocate((int) Math.min(batchBytes, expectedBytes + expectedBytes / 8));
+        if (expectedBytes <= batchBytes) {
+            batch.makeRoom((int) source.expectedRecords());
+        }
         if (expectedBytes <= batchBytes || roundsLeft == 0) {
             sortInBatches(source);
         } else {

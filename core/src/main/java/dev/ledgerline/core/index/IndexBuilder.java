@@ -54,18 +54,35 @@ public final class IndexBuilder {
             Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
         return resources
                 .cores()
-                .inTurn(Effort.costly(), () -> write(run, column, home, memory, resources, betweenSlices));
+                .inTurn(Effort.costly(), () -> write(run, column, true, home, memory, resources, betweenSlices));
+    }
+
+    /**
+     * The same with leaves that hold no entries, which plans then read from the run. It takes half the time and a quarter
+     * of the space, and suits small runs, which come in hundreds and are soon compacted.
+     */
+    static ColumnIndex buildWithoutEntries(
+            Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
+        return resources
+                .cores()
+                .inTurn(Effort.bulk(), () -> write(run, column, false, home, memory, resources, betweenSlices));
     }
 
     private static ColumnIndex write(
-            Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
+            Run run,
+            FacetStreams column,
+            boolean withEntries,
+            Store home,
+            Reservation memory,
+            Resources resources,
+            Runnable betweenSlices) {
         String name = ColumnIndex.headName(run.ref().id(), column);
         long bytes = Math.max(leastBytes(run.rows()), Math.min(memory.bytes(), usefulBytes(run.rows())));
         byte[] head;
         try (PieceWriter pieces =
                 new PieceWriter(home, name, resources.platform().randomLong())) {
-            RunRecords source = new RunRecords(run, column);
-            TreeWriter tree = new TreeWriter(column, pieces);
+            RunRecords source = new RunRecords(run, column, withEntries);
+            TreeWriter tree = new TreeWriter(column, withEntries, pieces);
             new CurveSorter(
                             column,
                             source.partitions.size(),

@@ -28,7 +28,11 @@ final class IndexHead {
 
     private static final int MOST_ROOT_ENTRIES = 1 << 20;
 
+    static final int HAS_BRANCHES = 1;
+    static final int LACKS_ENTRIES = 2;
+
     final boolean hasBranches;
+    final boolean hasEntries;
     final PackedIntervals rootHulls;
     final PackedNumbers rootAddresses;
     final Pieces pieces;
@@ -73,13 +77,15 @@ final class IndexHead {
         source.texts.shapes().writeTo(out);
         out.writeVarint(source.partitions.size());
         source.partitions.forEach(ids -> ids.writeTo(out));
-        writeLeaves(source.unbounded, new LeafWriter(column), out);
+        writeLeaves(source.unbounded, tree.leaves, out);
         out.writeInt(Pieces.checksum(out.bytes, 0, out.size));
         return Arrays.copyOf(out.bytes, out.size);
     }
 
     private IndexHead(ByteSource in, boolean byteKeys, Store store, String name) {
-        hasBranches = in.readByte() != 0;
+        int flags = in.readByte();
+        hasBranches = (flags & HAS_BRANCHES) != 0;
+        hasEntries = (flags & LACKS_ENTRIES) == 0;
         rootHulls = PackedIntervals.create(byteKeys).open(in, in.readCount(MOST_ROOT_ENTRIES));
         rootAddresses = PackedNumbers.readFrom(in, rootHulls.size());
         pieces = new Pieces(store, name, in);

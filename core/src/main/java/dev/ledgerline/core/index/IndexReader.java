@@ -131,7 +131,7 @@ public final class IndexReader {
         int columns = index.head.partitions.size();
         for (byte[] page : index.head.unbounded) {
             int found = leaf.search(open(page), keys, null, columns, tests);
-            matches.hold(leaf, found, open(page));
+            matches.addUnbounded(leaf, found, open(page));
         }
         try {
             pages.read(index.head.pieces, leaves.addresses, 0, leaves.count(), (i, page) -> {

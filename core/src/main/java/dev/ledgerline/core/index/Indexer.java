@@ -8,6 +8,7 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,10 +92,11 @@ public final class Indexer implements AutoCloseable {
             return;
         }
         try (Reservation memory = reserve(bytes, run.rows())) {
-            indexes.remember(
-                    run,
-                    column,
-                    IndexBuilder.build(run, column, indexes.homeOf(run), memory, resources, this::betweenSlices));
+            Store home = indexes.homeOf(run);
+            ColumnIndex built = Indexes.areStored(run.ref())
+                    ? IndexBuilder.build(run, column, home, memory, resources, this::betweenSlices)
+                    : IndexBuilder.buildWithoutEntries(run, column, home, memory, resources, this::betweenSlices);
+            indexes.remember(run, column, built);
         }
     }
 

@@ -12,6 +12,8 @@ final class LeafWriter {
     /** Those of the last leaf. */
     final Intervals keys;
 
+    final boolean withEntries;
+
     private final long[] rows = new long[Leaf.MOST_ENTRIES];
     private final long[] sizes = new long[Leaf.MOST_ENTRIES];
     private final long[] times = new long[Leaf.MOST_ENTRIES];
@@ -19,7 +21,8 @@ final class LeafWriter {
     private final long[] partitionCodes = new long[Leaf.MOST_ENTRIES];
     private final long[] numbers = new long[Leaf.MOST_ENTRIES];
 
-    LeafWriter(FacetStreams column) {
+    LeafWriter(FacetStreams column, boolean withEntries) {
+        this.withEntries = withEntries;
         keys = column.newIntervals();
     }
 
@@ -30,7 +33,11 @@ final class LeafWriter {
         for (int bytes = 0; count < most && bytes < MOST_RECORD_BYTES; count++) {
             bytes += records.length(order[from + count]);
         }
-        gather(records, order, from, count);
+        keys.clear();
+        keys.addChosen(records.keys, order, from, from + count);
+        for (int i = 0; i < count; i++) {
+            rows[i] = records.row(order[from + i]);
+        }
         out.writeVarint(count);
         keys.pack(out);
         BitPacking.write(rows, count, out);
@@ -40,6 +47,20 @@ final class LeafWriter {
             }
             BitPacking.write(numbers, count, out);
         }
+        if (withEntries) {
+            writeEntries(records, order, from, count, out);
+        }
+        return count;
+    }
+
+    private void writeEntries(Records records, int[] order, int from, int count, ByteSink out) {
+        for (int i = 0; i < count; i++) {
+            int number = order[from + i];
+            sizes[i] = records.size(number);
+            times[i] = records.modificationTime(number);
+            pathCodes[i] = records.pathCode(number);
+            partitionCodes[i] = records.partitionCodeAndFlags(number);
+        }
         int entriesStart = out.size;
         BitPacking.write(sizes, count, out);
         BitPacking.write(times, count, out);
@@ -47,20 +68,6 @@ final class LeafWriter {
         BitPacking.write(partitionCodes, count, out);
         writeTexts(records, order, from, count, out);
         out.writeInt(out.size - entriesStart);
-        return count;
-    }
-
-    private void gather(Records records, int[] order, int from, int count) {
-        keys.clear();
-        keys.addChosen(records.keys, order, from, from + count);
-        for (int i = 0; i < count; i++) {
-            int number = order[from + i];
-            rows[i] = records.row(number);
-            sizes[i] = records.size(number);
-            times[i] = records.modificationTime(number);
-            pathCodes[i] = records.pathCode(number);
-            partitionCodes[i] = records.partitionCodeAndFlags(number);
-        }
     }
 
     /** An entry's texts start near a multiple of the mean length, and exactly there if all are as long. */

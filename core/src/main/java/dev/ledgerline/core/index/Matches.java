@@ -54,6 +54,10 @@ public final class Matches {
         if (found == 0) {
             return;
         }
+        if (!index.head.hasEntries) {
+            addUnlisted(leaf, found);
+            return;
+        }
         int entryBytes = PackedEntries.HEADER_BYTES + page.remaining() / leaf.entries;
         if (leaves == 0 && room.tryHold(found * (BYTES_PER_MATCH + entryBytes))) {
             hold(leaf, found, page);
@@ -61,12 +65,25 @@ public final class Matches {
             append(leaf, found);
             noteLeaf(address);
         } else {
-            unlisted = unlisted == null ? new RoaringBitmap() : unlisted;
-            unlisted.addN(leaf.rows, 0, found);
+            addUnlisted(leaf, found);
         }
     }
 
-    void hold(Leaf leaf, int found, ByteSource page) {
+    /** From a leaf that lies in the head, for which no room is asked. */
+    void addUnbounded(Leaf leaf, int found, ByteSource page) {
+        if (index.head.hasEntries) {
+            hold(leaf, found, page);
+        } else {
+            addUnlisted(leaf, found);
+        }
+    }
+
+    private void addUnlisted(Leaf leaf, int found) {
+        unlisted = unlisted == null ? new RoaringBitmap() : unlisted;
+        unlisted.addN(leaf.rows, 0, found);
+    }
+
+    private void hold(Leaf leaf, int found, ByteSource page) {
         Leaf.copyEntries(page, index.head.shapes, leaf.places, 0, found, entries);
         append(leaf, found);
         held = count;

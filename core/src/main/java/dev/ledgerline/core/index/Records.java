@@ -39,18 +39,22 @@ final class Records {
         return keyBytes;
     }
 
+    /** Growing by steps would allocate three times as much. */
+    void makeRoom(int records) {
+        keys.makeRoom(records);
+        starts = records + 1 < starts.length ? starts : Arrays.copyOf(starts, records + 2);
+    }
+
     void clear() {
         bytes.size = 0;
         keys.clear();
         keyBytes = 0;
     }
 
-    /** The caller then sets the partition ids in order, appends the two texts to {@link #bytes}, and calls {@link #end}. */
-    void begin(int row, long size, long modificationTime) {
+    /** The caller then sets the partition ids in order, may {@link #setEntry}, and calls {@link #end}. */
+    void begin(int row) {
         bytes.reserve(headerBytes + Integer.BYTES);
         LittleEndian.putInt(bytes.bytes, bytes.size, row);
-        LittleEndian.putLong(bytes.bytes, bytes.size + SIZE, size);
-        LittleEndian.putLong(bytes.bytes, bytes.size + TIME, modificationTime);
         bytes.size += headerBytes;
     }
 
@@ -58,10 +62,17 @@ final class Records {
         LittleEndian.putInt(bytes.bytes, starts[count()] + PARTITION_IDS + Short.BYTES * column, id);
     }
 
-    void end(int pathCode, int partitionCodeAndFlags, Intervals source, int number) {
+    /** The entry's two texts have been appended to {@link #bytes}. */
+    void setEntry(long size, long modificationTime, int pathCode, int partitionCodeAndFlags) {
         int start = starts[count()];
+        LittleEndian.putLong(bytes.bytes, start + SIZE, size);
+        LittleEndian.putLong(bytes.bytes, start + TIME, modificationTime);
         LittleEndian.putInt(bytes.bytes, start + PATH_CODE, pathCode);
         LittleEndian.putInt(bytes.bytes, start + PARTITION_CODE, partitionCodeAndFlags);
+    }
+
+    void end(Intervals source, int number) {
+        int start = starts[count()];
         LittleEndian.putInt(bytes.bytes, start + TEXT_BYTES, bytes.size - start - headerBytes);
         source.write(number, bytes);
         takeAppended();

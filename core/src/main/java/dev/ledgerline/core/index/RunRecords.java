@@ -27,6 +27,7 @@ final class RunRecords implements RecordSource {
 
     private final Run run;
     private final FacetStreams column;
+    private final boolean withEntries;
     private final BlockReader partitionReader = new BlockReader();
     private final EntryCursor entry;
     private final ByteSink padded = new ByteSink(0);
@@ -35,10 +36,12 @@ final class RunRecords implements RecordSource {
     private int partNumber;
     private int announcedParts;
     private int block = -1;
+    private int blockFirstRow;
     private int next;
     private int learntRows;
 
-    RunRecords(Run run, FacetStreams column) {
+    RunRecords(Run run, FacetStreams column, boolean withEntries) {
+        this.withEntries = withEntries;
         this.run = run;
         this.column = column;
         this.blocks = new ColumnBlocks(run, column);
@@ -91,20 +94,29 @@ final class RunRecords implements RecordSource {
         }
         blocks.read(part, ++block, contradicted);
         partitions.forEach(ids -> ids.openBlock(partitionReader, part, block));
+        blockFirstRow = part.blockFirstRow(block);
         next = 0;
         return true;
     }
 
     private void add(int number, Records into) {
         int row = blocks.rows[number];
-        entry.seek(part.blockFirstRow(block) + row);
-        into.begin(entry.row(), entry.size(), entry.modificationTime());
+        into.begin(blockFirstRow + row);
         for (int i = 0; i < partitions.size(); i++) {
             into.setPartitionId(i, partitions.get(i).idOf(row));
         }
+        if (withEntries) {
+            addEntry(blockFirstRow + row, into);
+        }
+        into.end(blocks.intervals, number);
+    }
+
+    private void addEntry(int row, Records into) {
+        entry.seek(row);
         int pathCode = packPath(into.bytes);
         int partitionCode = packPartitionValues(into.bytes);
-        into.end(pathCode, partitionCode << Leaf.FLAG_BITS | entry.flags(), blocks.intervals, number);
+        into.setEntry(
+                entry.size(), entry.modificationTime(), pathCode, partitionCode << Leaf.FLAG_BITS | entry.flags());
     }
 
     private int packPath(ByteSink out) {

@@ -22,7 +22,7 @@ final class TreeWriter {
     private static final int MOST_ROOT_BYTES = 4 << 20;
 
     private final PieceWriter pieces;
-    private final LeafWriter leaves;
+    final LeafWriter leaves;
     private final Intervals leafHulls;
     private final long[] leafAddresses = new long[MOST_LEAVES_OF_BRANCH];
     private final List<byte[]> waitingBranches = new ArrayList<>();
@@ -30,9 +30,9 @@ final class TreeWriter {
     private final LongStream.Builder branchAddresses = LongStream.builder();
     private int waitingBytes;
 
-    TreeWriter(FacetStreams column, PieceWriter pieces) {
+    TreeWriter(FacetStreams column, boolean withEntries, PieceWriter pieces) {
         this.pieces = pieces;
-        this.leaves = new LeafWriter(column);
+        this.leaves = new LeafWriter(column, withEntries);
         this.leafHulls = column.newIntervals();
         this.branchHulls = column.newIntervals();
     }
@@ -89,7 +89,7 @@ final class TreeWriter {
             writeBranches();
         }
         Intervals hulls = hasBranches ? branchHulls : leafHulls;
-        head.writeByte(hasBranches ? 1 : 0);
+        head.writeByte((hasBranches ? IndexHead.HAS_BRANCHES : 0) | (leaves.withEntries ? 0 : IndexHead.LACKS_ENTRIES));
         head.writeVarint(hulls.size());
         hulls.pack(head);
         BitPacking.write(hasBranches ? branchAddresses.build().toArray() : leafAddresses, hulls.size(), head);

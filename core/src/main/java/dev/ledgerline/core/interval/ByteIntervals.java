@@ -312,7 +312,8 @@ final class ByteIntervals extends Intervals {
         }
     }
 
-    private void makeRoom(int more) {
+    @Override
+    public void makeRoom(int more) {
         if (2 * (size + more) >= starts.length) {
             starts = Arrays.copyOf(starts, Math.max(2 * (size + more) + 1, starts.length + (starts.length >> 1)));
         }

@@ -33,6 +33,9 @@ public abstract sealed class Intervals permits LongIntervals, ByteIntervals {
 
     public abstract long retainedBytes();
 
+    /** Makes room for so many more, though not for the bytes of long keys. */
+    public abstract void makeRoom(int more);
+
     /** Adds the first {@code count} rows of two vectors, in which a missing value is an open end. */
     abstract void addRows(Vector lows, Vector highs, int count, Coverage coverage);
 

@@ -174,7 +174,8 @@ final class LongIntervals extends Intervals {
         }
     }
 
-    void makeRoom(int more) {
+    @Override
+    public void makeRoom(int more) {
         if (size + more > lows.length) {
             int capacity = Math.max(size + more, lows.length + (lows.length >> 1));
             lows = Arrays.copyOf(lows, capacity);

@@ -220,6 +220,10 @@ final class SectionPruner {
         return plan;
     }
 
+    int rowsInRange() {
+        return endRow - firstRow;
+    }
+
     int firstPart() {
         return section.run().partOf(firstRow);
     }

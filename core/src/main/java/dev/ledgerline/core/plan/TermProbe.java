@@ -46,7 +46,7 @@ final class TermProbe implements Probe {
 
     @Override
     public long mostRows() {
-        return undecidedRows + passingRows;
+        return Math.min(undecidedRows + passingRows, section.rowsInRange());
     }
 
     @Override
