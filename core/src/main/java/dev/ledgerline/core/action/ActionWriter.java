@@ -18,15 +18,15 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class ActionWriter {
     private static final int MOST_GUESSED_BYTES = 512 << 10;
-    private static final byte[] ADD = literal("{\"add\":{\"path\":");
+    private static final ShortLiteral ADD = ShortLiteral.of("{\"add\":{\"path\":\"");
     private static final byte[] REMOVE = literal("{\"remove\":{\"path\":");
-    private static final byte[] SIZE = literal(",\"size\":");
-    private static final byte[] MODIFICATION_TIME = literal(",\"modificationTime\":");
-    private static final byte[] PARTITION_VALUES = literal(",\"partitionValues\":");
+    private static final ShortLiteral SIZE = ShortLiteral.of("\",\"size\":");
+    private static final ShortLiteral MODIFICATION_TIME = ShortLiteral.of(",\"modificationTime\":");
+    private static final ShortLiteral PARTITION_VALUES = ShortLiteral.of(",\"partitionValues\":");
     private static final byte[] NO_PARTITION_VALUES = literal("{}");
     private static final byte[] NO_DATA_CHANGE = literal(",\"dataChange\":false");
     private static final byte[] STATS = literal(",\"stats\":");
-    private static final byte[] END = literal("}}\n");
+    private static final ShortLiteral END = ShortLiteral.of("}}\n");
 
     private final ActionSchema schema;
     private final byte[] root;
@@ -86,7 +86,7 @@ public final class ActionWriter {
     /** One row of a batch as an add, with its statistics. */
     public void add(RowBatch rows, int row, JsonBuffer out) {
         BytesVector paths = rows.paths();
-        out.raw(ADD).string(paths.data(), paths.start(row), paths.length(row));
+        out.raw(ADD).escaped(paths.data(), paths.start(row), paths.length(row));
         fileFields(
                 rows.sizes().get(row),
                 rows.modificationTimes().get(row),
@@ -119,8 +119,14 @@ public final class ActionWriter {
     private void adds(EntryBatch files, @Nullable RowBatch stats, int extraFlags, JsonBuffer out) {
         int start = out.size();
         int[] offsets = files.pathOffsets();
+        byte[] paths = files.pathBytes();
+        int plainBytes = ByteSearch.firstToEscape(paths, 0, offsets[files.count()]);
         for (int i = 0; i < files.count(); i++) {
-            out.raw(ADD).string(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]);
+            if (offsets[i + 1] <= plainBytes) {
+                out.raw(ADD).raw(paths, offsets[i], offsets[i + 1] - offsets[i]);
+            } else {
+                out.raw(ADD).escaped(paths, offsets[i], offsets[i + 1] - offsets[i]);
+            }
             fileFields(files.size(i), files.modificationTime(i), files.flags(i) | extraFlags, out);
             partitionValues(files.partitionValues(), files.partitionId(i), out);
             endWithStats(stats, i, out);
@@ -139,11 +145,13 @@ public final class ActionWriter {
         out.raw(END);
     }
 
+    /** Begins with the quote that ends the path. */
     private void fileFields(long size, long modificationTime, int flags, JsonBuffer out) {
-        out.raw(SIZE).number(size);
-        if (modificationTime != 0) {
-            out.raw(MODIFICATION_TIME).number(modificationTime);
-        }
+        out.makeRoom(2 * (ShortLiteral.MOST_BYTES + Digits.MOST_BYTES));
+        byte[] line = out.array();
+        int end = Digits.put(size, line, SIZE.put(line, out.size()));
+        out.extendTo(
+                modificationTime == 0 ? end : Digits.put(modificationTime, line, MODIFICATION_TIME.put(line, end)));
         if ((flags & RowBatch.DATA_CHANGE) == 0) {
             out.raw(NO_DATA_CHANGE);
         }

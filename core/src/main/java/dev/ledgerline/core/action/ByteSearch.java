@@ -81,7 +81,8 @@ public final class ByteSearch {
     }
 
     private static boolean needsEscape(long word) {
-        return holdsBelow(word, ' ') || holds(word, '"') || holds(word, '\\');
+        long borrows = (word - ONES * ' ') | ((word ^ ONES * '"') - ONES) | ((word ^ ONES * '\\') - ONES);
+        return (borrows & ~word & HIGH_BITS) != 0;
     }
 
     private static boolean holds(long word, char wanted) {

@@ -2,7 +2,6 @@ package dev.ledgerline.core.action;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.NumberOutput;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -11,7 +10,7 @@ import java.util.Arrays;
  * writing a file is mostly copying; the caller supplies the punctuation. Not thread-safe.
  */
 public final class JsonBuffer {
-    private static final int LONGEST_NUMBER = 21;
+
     private static final byte[] ESCAPE = literal("\\u00");
     private static final byte[] HEX = literal("0123456789abcdef");
 
@@ -61,6 +60,12 @@ public final class JsonBuffer {
         return this;
     }
 
+    JsonBuffer raw(ShortLiteral json) {
+        makeRoom(ShortLiteral.MOST_BYTES);
+        size = json.put(bytes, size);
+        return this;
+    }
+
     public JsonBuffer raw(String json) {
         return raw(literal(json));
     }
@@ -77,8 +82,8 @@ public final class JsonBuffer {
     }
 
     public JsonBuffer number(long value) {
-        makeRoom(LONGEST_NUMBER);
-        size = NumberOutput.outputLong(value, bytes, size);
+        makeRoom(Digits.MOST_BYTES);
+        size = Digits.put(value, bytes, size);
         return this;
     }
 
@@ -90,7 +95,11 @@ public final class JsonBuffer {
 
     /** Writes UTF-8 text in quotes, escaped. */
     public JsonBuffer string(byte[] utf8, int offset, int length) {
-        raw('"');
+        return raw('"').escaped(utf8, offset, length).raw('"');
+    }
+
+    /** The same without the quotes. */
+    JsonBuffer escaped(byte[] utf8, int offset, int length) {
         int end = offset + length;
         int at = offset;
         while (at < end) {
@@ -101,7 +110,7 @@ public final class JsonBuffer {
             }
             at = special + 1;
         }
-        return raw('"');
+        return this;
     }
 
     /** Writes the last {@code width} digits of the value's magnitude, padded with zeros. */
