@@ -1,6 +1,6 @@
 # A file that vacuum had deleted could be committed over a week later
 
-Fixed. Breaks K7 and K8.
+Fixed. Breaks K7 and K8. Old tombstones have since been [replaced by a look for the file](../forgetting-vacuumed-paths.md), which also ends the limit below.
 
 **Found by** the author of [the fix that brought tombstones](new-file-under-a-dead-name.md), by reading.
 
