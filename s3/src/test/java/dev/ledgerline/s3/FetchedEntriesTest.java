@@ -191,7 +191,7 @@ class FetchedEntriesTest {
             Runs runs = new Runs(bucket.store, bucket.resources);
             StreamId wanted = StreamId.min(1, Kind.LONG);
 
-            runs.fetchEntries(ref, List.of(wanted));
+            runs.fetchEntries(ref, List.of(wanted), 1);
 
             int requests = bucket.relay.requests().size();
             Part part = runs.open(ref).part(0);

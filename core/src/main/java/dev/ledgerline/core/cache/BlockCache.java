@@ -2,6 +2,7 @@ package dev.ledgerline.core.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.SpilledUpload;
@@ -14,6 +15,7 @@ import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Upload;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 
 /**
@@ -30,6 +32,7 @@ public final class BlockCache extends ForwardingStore {
         final Platform platform;
         final LocalDisk disk;
         final SmallRanges smallRanges;
+        final SharedCache sharing;
 
         /** For blocks that a caller is waiting for. */
         final WaitingThreads fetchers;
@@ -43,6 +46,7 @@ public final class BlockCache extends ForwardingStore {
             this.platform = resources.platform();
             this.disk = resources.disk();
             this.smallRanges = new SmallRanges(disk, resources.cache().capacityBytes() / 16);
+            this.sharing = new SharedCache(resources);
             int calls = resources.io().mostCalls();
             this.fetchers = new WaitingThreads(platform, calls / 2);
             this.recent = new RecentObjects(resources);
@@ -66,14 +70,20 @@ public final class BlockCache extends ForwardingStore {
     }
 
     private final Shared shared;
+    private final Store metered;
     private final String prefix;
 
+    /** From the store's root: empty, or with a closing slash. */
+    private final String folder;
+
     public BlockCache(Store inner, Resources resources) {
-        this(inner, new Shared(resources));
+        this(inner, new Shared(resources), "");
     }
 
-    private BlockCache(Store inner, Shared shared) {
+    private BlockCache(Store inner, Shared shared, String folder) {
         super(inner);
+        this.metered = new MeteredStore(inner, shared.sharing.fetchedBytes);
+        this.folder = folder;
         this.shared = shared;
         this.prefix = inner.location() + "/";
     }
@@ -92,14 +102,24 @@ public final class BlockCache extends ForwardingStore {
 
     @Override
     public void distrust(String name) {
+        CachedObject known = shared.objects.getIfPresent(prefix + name);
+        forgetDamaged(name);
+        if (known != null && known.hasBorrowed()) {
+            shared.sharing.reportDamage(known);
+        }
+    }
+
+    private void forgetDamaged(String name) {
+        shared.sharing.distrust(prefix + name);
+        forget(name);
+    }
+
+    private void forget(String name) {
         CachedObject known = shared.objects.asMap().remove(prefix + name);
-        LocalCopy kept = LocalCopy.findKept(shared.disk, prefix + name);
         if (known != null) {
             known.retire();
         }
-        if (kept != null) {
-            kept.file().delete();
-        }
+        new KeptCopies(shared.disk, prefix + name).delete();
         inner.distrust(name);
     }
 
@@ -116,13 +136,58 @@ public final class BlockCache extends ForwardingStore {
     }
 
     private boolean forgetting(List<String> names, boolean settled) {
-        names.forEach(this::distrust);
+        names.forEach(this::forget);
         return settled;
     }
 
     @Override
-    public Store under(String folder) {
-        return new BlockCache(inner.under(folder), shared);
+    public BlockCache under(String below) {
+        return new BlockCache(inner.under(below), shared, folder + below + "/");
+    }
+
+    /** Common to all folders. */
+    public SharedCache sharing() {
+        return shared.sharing;
+    }
+
+    /**
+     * Answers another member's request, on the store's root.
+     *
+     * @param isShared whether a folder and a name in it are those of an object that members may ask for
+     */
+    public byte[] lend(byte[] message, BiPredicate<String, String> isShared) {
+        RangeRequest request = RangeRequest.decode(message);
+        byte[] reply = request.answer(
+                message,
+                (item, into, at) -> item.folder().endsWith("/") && isShared.test(item.folder(), item.name())
+                        ? lend(request.kind(), item, into, at)
+                        : 0);
+        shared.sharing.lentBytes.add(reply.length);
+        return reply;
+    }
+
+    private int lend(RangeRequest.Kind kind, RangeRequest.Item item, byte[] into, int at) {
+        if (kind == RangeRequest.Kind.DAMAGED) {
+            folderOf(item).forgetDamaged(item.name());
+            return 0;
+        }
+        CachedObject known = shared.objects.getIfPresent(prefix + item.folder() + item.name());
+        CachedObject object = known == null ? folderOf(item).object(item.name(), item.blockBytes()) : known;
+        int length = object.lend(item, into, at);
+        if (length > 0 || kind == RangeRequest.Kind.LOCAL) {
+            return length;
+        }
+        try {
+            object.readStored(item.offset(), into, at, item.length());
+            return item.length();
+        } catch (LedgerlineException e) {
+            // The borrower asks the store itself, and hears what is wrong.
+            return 0;
+        }
+    }
+
+    private BlockCache folderOf(RangeRequest.Item item) {
+        return under(Names.checked(item.folder().substring(0, item.folder().length() - 1)));
     }
 
     /** Shared by all folders. Only those who may do without the store's word look here. */
@@ -148,6 +213,7 @@ public final class BlockCache extends ForwardingStore {
     /** The same, with blocks of this size unless the object is known already. */
     public CachedObject object(String name, int blockBytes) {
         return shared.objects.get(
-                prefix + name, location -> new CachedObject(inner, Names.checked(name), location, blockBytes, shared));
+                prefix + name,
+                location -> new CachedObject(metered, folder, Names.checked(name), location, blockBytes, shared));
     }
 }

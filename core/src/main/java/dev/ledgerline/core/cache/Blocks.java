@@ -38,7 +38,7 @@ final class Blocks {
 
     private final Store store;
     private final String name;
-    private final int blockBytes;
+    final int blockBytes;
     private final BlockCache.Shared cache;
 
     /** The request that is bringing each block. Guarded by this. */

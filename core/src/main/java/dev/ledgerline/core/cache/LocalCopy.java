@@ -58,6 +58,10 @@ final class LocalCopy {
         return spans.size() <= MOST_KEPT_EXTENTS && spans.stream().allMatch(span -> span.end() <= CACHEABLE_BYTES);
     }
 
+    static boolean isCacheable(Span span) {
+        return span.offset() >= 0 && span.length() > 0 && span.offset() <= CACHEABLE_BYTES - span.length();
+    }
+
     /** With one more extent, which must not overlap another. */
     LocalCopy with(Span span, long position) {
         int at = extentAtOrBefore(span.offset()) + 1;
@@ -79,8 +83,10 @@ final class LocalCopy {
         return file;
     }
 
-    int extents() {
-        return offsets.length;
+    /** How many bytes from {@code offset} on lie in one extent. */
+    long bytesFrom(long offset) {
+        int i = extentAtOrBefore(offset);
+        return i < 0 ? 0 : Math.max(0, ends[i] - offset);
     }
 
     boolean covers(long offset, long length) {
@@ -112,12 +118,14 @@ final class LocalCopy {
     }
 
     /** Writes those of the object's bytes that fall in an extent. If that fails, the file is gone. */
-    void write(long offset, byte[] bytes, int length) {
+    void write(long offset, ByteBuffer bytes) {
+        int length = bytes.remaining();
         for (int i = Math.max(0, extentAtOrBefore(offset)); i < offsets.length && offsets[i] < offset + length; i++) {
             long from = Math.max(offset, offsets[i]);
             int count = (int) (Math.min(offset + length, ends[i]) - from);
             if (count > 0) {
-                file.write(positions[i] + from - offsets[i], ByteBuffer.wrap(bytes, (int) (from - offset), count));
+                file.write(
+                        positions[i] + from - offsets[i], bytes.slice(bytes.position() + (int) (from - offset), count));
             }
         }
     }

@@ -5,60 +5,75 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.store.Span;
 import java.nio.ByteBuffer;
-import java.util.List;
 
-/** Ranges far shorter than a block that were fetched to the byte, in one local file for each object. Thread-safe. */
+/** Ranges that were fetched or borrowed to the byte, on the local disk. The oldest go first. Thread-safe. */
 final class SmallRanges {
-    private static final int HEAP_BYTES_PER_OBJECT = 512;
+    private static final int SHARE_OF_DISK = 16;
+    private static final int HEAP_BYTES_PER_OBJECT = 256;
     private static final int HEAP_BYTES_PER_RANGE = 16;
 
-    private final LocalDisk disk;
-    private final Cache<CachedObject, LocalCopy> copies;
+    private final RangeLog log;
+    private final Cache<CachedObject, RangeMap> maps;
+
+    private interface Visitor {
+        boolean visit(long position, int done, int length);
+    }
 
     SmallRanges(LocalDisk disk, long heapBytes) {
-        this.disk = disk;
-        this.copies = Caffeine.newBuilder()
+        this.log = new RangeLog(disk, disk.capBytes() / SHARE_OF_DISK);
+        this.maps = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(heapBytes)
-                .<CachedObject, LocalCopy>weigher(
-                        (object, copy) -> HEAP_BYTES_PER_OBJECT + HEAP_BYTES_PER_RANGE * copy.extents())
-                .<CachedObject, LocalCopy>evictionListener((object, copy, cause) -> {
-                    if (copy != null) {
-                        copy.file().delete();
-                    }
-                })
+                .<CachedObject, RangeMap>weigher(
+                        (object, map) -> HEAP_BYTES_PER_OBJECT + HEAP_BYTES_PER_RANGE * map.capacity())
                 .build();
     }
 
-    int count(CachedObject object) {
-        LocalCopy copy = copies.getIfPresent(object);
-        return copy == null ? 0 : copy.extents();
+    long capacityBytes() {
+        return log.capacityBytes();
     }
 
     boolean has(CachedObject object, Span span) {
-        LocalCopy copy = copies.getIfPresent(object);
-        return copy != null && copy.covers(span.offset(), span.length());
+        return visit(object, span, (position, done, length) -> log.has(position));
     }
 
     boolean read(CachedObject object, long offset, byte[] into, int at, int length) {
-        LocalCopy copy = copies.getIfPresent(object);
-        return copy != null && copy.read(offset, into, at, length);
+        return visit(
+                object,
+                new Span(offset, length),
+                (position, done, count) -> log.read(position, into, at + done, count));
     }
 
-    /** Two ranges of an object must be the same or apart. Does nothing if the disk has no room. */
-    void add(CachedObject object, long offset, byte[] bytes) {
-        copies.asMap().compute(object, (same, known) -> {
-            LocalCopy copy =
-                    known == null || known.file().isGone() ? LocalCopy.of(disk.newCacheFile(), List.of()) : known;
-            long position = copy.covers(offset, 1) ? -1 : copy.file().append(ByteBuffer.wrap(bytes));
-            return position < 0 ? copy : copy.with(new Span(offset, bytes.length), position);
-        });
+    private boolean visit(CachedObject object, Span span, Visitor visitor) {
+        RangeMap map = maps.getIfPresent(object);
+        if (map == null || !LocalCopy.isCacheable(span)) {
+            return false;
+        }
+        for (int done = 0; done < span.length(); ) {
+            RangeMap.Rest rest = map.from((int) span.offset() + done);
+            int count = Math.min(rest.length(), (int) span.length() - done);
+            if (count == 0 || !visitor.visit(rest.position(), done, count)) {
+                return false;
+            }
+            done += count;
+        }
+        return true;
+    }
+
+    /** Does nothing if the disk has no room. */
+    void add(CachedObject object, long offset, ByteBuffer bytes) {
+        Span span = new Span(offset, bytes.remaining());
+        long position = LocalCopy.isCacheable(span) ? log.append(bytes) : -1;
+        if (position >= 0) {
+            maps.asMap().compute(object, (same, known) -> {
+                RangeMap map = known == null ? new RangeMap() : known;
+                map.add((int) offset, (int) span.end(), position, log::has);
+                return map;
+            });
+        }
     }
 
     void drop(CachedObject object) {
-        LocalCopy copy = copies.asMap().remove(object);
-        if (copy != null) {
-            copy.file().delete();
-        }
+        maps.invalidate(object);
     }
 }

@@ -23,6 +23,9 @@ public final class CacheFile {
     private volatile @Nullable String key;
     private volatile long lastUse;
 
+    /** Guarded by the {@link DiskSpace}. */
+    int rank;
+
     CacheFile(DiskSpace space, LocalFile file, LocalFolder folder, String owner) {
         this.folder = folder;
         this.owner = owner;
@@ -105,6 +108,14 @@ public final class CacheFile {
             delete();
         }
         return !isGone();
+    }
+
+    /**
+     * Says how many other disks should hold this content first. Such an extra copy gives way to those of a lower rank, and
+     * is spare from {@link LocalDisk#RANKS} on.
+     */
+    public void setRank(int newRank) {
+        space.setRank(this, newRank);
     }
 
     public long size() {

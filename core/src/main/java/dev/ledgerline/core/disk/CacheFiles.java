@@ -1,5 +1,6 @@
 package dev.ledgerline.core.disk;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,22 +12,42 @@ import org.jspecify.annotations.Nullable;
 
 /** All cache files with their charges: those whose owner someone holds, and the spare ones. Guarded by {@link DiskSpace}. */
 final class CacheFiles {
-    private final EvictionOrder held = new EvictionOrder();
+    /** By {@linkplain CacheFile#setRank rank}. */
+    private final List<EvictionOrder> held =
+            Stream.generate(EvictionOrder::new).limit(LocalDisk.RANKS).toList();
+
     private final EvictionOrder spare = new EvictionOrder();
     private final Map<String, Set<CacheFile>> byOwner = new HashMap<>();
     private final Map<String, Set<String>> ownersByHolder = new HashMap<>();
     private final Map<String, Integer> holds = new HashMap<>();
 
     int size() {
-        return held.size() + spare.size();
+        return held.stream().mapToInt(EvictionOrder::size).sum() + spare.size();
     }
 
-    long heldBytes() {
-        return held.bytes();
+    /** Of the first so many ranks. */
+    long heldBytes(int ranks) {
+        long bytes = 0;
+        for (int rank = 0; rank < ranks; rank++) {
+            bytes += held.get(rank).bytes();
+        }
+        return bytes;
+    }
+
+    void setRank(CacheFile file, int rank) {
+        EvictionOrder from = orderOf(file);
+        file.rank = rank;
+        move(file, from);
+    }
+
+    private void move(CacheFile file, EvictionOrder from) {
+        if (from != orderOf(file) && from.contains(file)) {
+            orderOf(file).put(file, from.remove(file));
+        }
     }
 
     long bytes() {
-        return held.bytes() + spare.bytes();
+        return heldBytes(LocalDisk.RANKS) + spare.bytes();
     }
 
     boolean contains(CacheFile file) {
@@ -34,7 +55,8 @@ final class CacheFiles {
     }
 
     List<CacheFile> files() {
-        return Stream.concat(spare.files().stream(), held.files().stream()).toList();
+        return Stream.concat(spare.files().stream(), held.stream().flatMap(order -> order.files().stream()))
+                .toList();
     }
 
     long chargedBytes(CacheFile file) {
@@ -71,12 +93,19 @@ final class CacheFiles {
         return holds.containsKey(owner);
     }
 
-    /** The next to go among the {@code eligible}: a spare one, unless those take no more than {@code spareBytes}. */
+    /**
+     * The next to go among the {@code eligible}. Spare files go first, but before extra copies only while they take more
+     * than {@code roomyBytes}, and before first copies while they take more than {@code leastBytes}.
+     */
     @Nullable
-    CacheFile victim(long spareBytes, Predicate<CacheFile> eligible) {
-        boolean spareFirst = spare.bytes() > spareBytes;
-        CacheFile first = (spareFirst ? spare : held).leastRecentlyUsed(eligible);
-        return first != null ? first : (spareFirst ? held : spare).leastRecentlyUsed(eligible);
+    CacheFile victim(long roomyBytes, long leastBytes, Predicate<CacheFile> eligible) {
+        List<EvictionOrder> orders = new ArrayList<>(held);
+        orders.add(spare.bytes() > roomyBytes ? held.size() : spare.bytes() > leastBytes ? 1 : 0, spare);
+        CacheFile victim = null;
+        for (int i = orders.size() - 1; i >= 0 && victim == null; i--) {
+            victim = orders.get(i).leastRecentlyUsed(eligible);
+        }
+        return victim;
     }
 
     @Nullable
@@ -85,12 +114,16 @@ final class CacheFiles {
     }
 
     private void countHold(String owner, int change) {
-        EvictionOrder from = isHeld(owner) ? held : spare;
-        EvictionOrder to = holds.merge(owner, change, (a, b) -> a + b == 0 ? null : a + b) != null ? held : spare;
-        byOwner.getOrDefault(owner, Set.of()).forEach(file -> to.put(file, from.remove(file)));
+        boolean wasHeld = isHeld(owner);
+        holds.merge(owner, change, (a, b) -> a + b == 0 ? null : a + b);
+        byOwner.getOrDefault(owner, Set.of()).forEach(file -> move(file, orderOf(file, wasHeld)));
     }
 
     private EvictionOrder orderOf(CacheFile file) {
-        return isHeld(file.owner()) ? held : spare;
+        return orderOf(file, isHeld(file.owner()));
+    }
+
+    private EvictionOrder orderOf(CacheFile file, boolean isHeld) {
+        return isHeld && file.rank < held.size() ? held.get(file.rank) : spare;
     }
 }

@@ -36,6 +36,9 @@ final class DiskSpace {
     /** Held files leave this part of the cap to the others, through which merges and index builds read. */
     private static final int SPARE_SHARE = 32;
 
+    /** Extra copies leave a larger part, which also holds what is borrowed from other disks. */
+    private static final int ROOMY_SPARE_SHARE = 10;
+
     /** Spare files leave this much of a file system free, whatever the cap allows. */
     private static final long FREE_BYTES = 64 << 20;
 
@@ -86,7 +89,15 @@ final class DiskSpace {
     }
 
     synchronized long heldBytes() {
-        return cacheFiles.heldBytes();
+        return cacheFiles.heldBytes(LocalDisk.RANKS);
+    }
+
+    synchronized long shareBytes() {
+        return cacheFiles.heldBytes(1);
+    }
+
+    synchronized void setRank(CacheFile file, int rank) {
+        cacheFiles.setRank(file, rank);
     }
 
     /** What spare files can take without evicting each other. */
@@ -95,8 +106,10 @@ final class DiskSpace {
         return Math.min(forCaches, Math.max(capBytes / SPARE_SHARE, forCaches - heldBytes()));
     }
 
-    synchronized boolean canHold(long bytes) {
-        return bytes <= spareRoom() - capBytes / SPARE_SHARE;
+    synchronized boolean canHold(long bytes, int rank) {
+        // An extra copy stops short of where it would be evicted, so that small changes do not have it come and go.
+        long leftBytes = capBytes / SPARE_SHARE + (rank == 0 ? 0 : capBytes / ROOMY_SPARE_SHARE);
+        return bytes <= capBytes - (usedBytes() - cacheBytes()) - cacheFiles.heldBytes(rank + 1) - leftBytes;
     }
 
     synchronized void hold(String holder, Set<String> owners) {
@@ -176,7 +189,7 @@ final class DiskSpace {
         }
         keepDevicesFree(extra);
         if (isNew && cacheFiles.size() >= MOST_CACHE_FILES) {
-            evictOne(0, any -> true);
+            evictOne(false, any -> true);
         }
         if (!makeRoom(extra, isNew) || file.isGone()) {
             return false;
@@ -234,7 +247,7 @@ final class DiskSpace {
         long before = cacheBytes();
         boolean more = true;
         while (more && before - cacheBytes() < bytes) {
-            more = evictOne(0, beside(folder));
+            more = evictOne(false, beside(folder));
         }
         return cacheBytes() < before;
     }
@@ -301,13 +314,15 @@ final class DiskSpace {
             return false;
         }
         while (needed > capBytes - usedBytes()) {
-            evictOne(capBytes / SPARE_SHARE, any -> true);
+            evictOne(true, any -> true);
         }
         return true;
     }
 
-    private boolean evictOne(long spareBytes, Predicate<CacheFile> eligible) {
-        CacheFile victim = cacheFiles.victim(spareBytes, eligible);
+    private boolean evictOne(boolean leavesSpare, Predicate<CacheFile> eligible) {
+        CacheFile victim = leavesSpare
+                ? cacheFiles.victim(capBytes / ROOMY_SPARE_SHARE, capBytes / SPARE_SHARE, eligible)
+                : cacheFiles.victim(0, 0, eligible);
         if (victim != null) {
             evict(victim);
         }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * files fill what is left, and are evicted when anything else needs the room. Nothing here is synced. Thread-safe.
  */
 public final class LocalDisk implements AutoCloseable {
+    /** On how many disks one content can be held. See {@link CacheFile#setRank}. */
+    public static final int RANKS = 3;
+
     private static final String LOCK = "ledgerline.lock";
 
     /** Closing any handle to a file drops the process's lock on it, so a second owner here must not even open it. */
@@ -128,7 +131,17 @@ public final class LocalDisk implements AutoCloseable {
 
     /** Whether this much more can be held without evicting what is held already. */
     public boolean canHold(long bytes) {
-        return space.canHold(bytes);
+        return canHold(bytes, 0);
+    }
+
+    /** The same for a file of this rank, which may evict those of higher ranks. */
+    public boolean canHold(long bytes, int rank) {
+        return space.canHold(bytes, rank);
+    }
+
+    /** What is held, less the extra copies. */
+    public long shareBytes() {
+        return space.shareBytes();
     }
 
     public long heldBytes() {

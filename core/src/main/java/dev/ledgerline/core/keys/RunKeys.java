@@ -84,9 +84,19 @@ public final class RunKeys {
     }
 
     /** Copies one object from a remote store to the local disk, if there is room, and waits. */
-    public void keepLocally(int object, String owner) {
-        if (isRemote()) {
-            cached(object).keep(owner, () -> List.of(new Span(0, sizeOf(object))), null);
+    public void keepLocally(int object, String owner, int copies) {
+        Supplier<List<Span>> all = () -> List.of(new Span(0, sizeOf(object)));
+        if (isRemote() && ref.bytes() <= CachedObject.LARGEST_UNSHARED_BYTES) {
+            cached(object).keep(owner, all, null);
+        } else if (isRemote()) {
+            Extent directory = ref.directory();
+            cached(object)
+                    .keepShare(
+                            new CachedObject.Share(owner, copies, 0),
+                            all,
+                            () -> directory.object() == object
+                                    ? List.of(new Span(directory.offset(), directory.length()))
+                                    : List.of());
         }
     }
 

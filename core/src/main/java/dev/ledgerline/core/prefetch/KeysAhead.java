@@ -30,7 +30,7 @@ final class KeysAhead {
     private KeysAhead() {}
 
     /** Fetches those of the first few runs, and returns of how many. */
-    static int fetchSome(Storage storage, List<RunRef> wanted) {
+    static int fetchSome(Storage storage, List<RunRef> wanted, int copies) {
         List<KeyObject> round = new ArrayList<>();
         int taken = 0;
         for (RunRef run : wanted) {
@@ -40,20 +40,21 @@ final class KeysAhead {
             IntStream.range(0, run.keyObjects()).forEach(number -> round.add(new KeyObject(run, number)));
             taken++;
         }
-        IoClass.FILL_AHEAD.run(() ->
-                storage.resources().cores().forEachBlocking(round, OBJECTS_AT_ONCE, object -> fetch(storage, object)));
+        IoClass.FILL_AHEAD.run(() -> storage.resources()
+                .cores()
+                .forEachBlocking(round, OBJECTS_AT_ONCE, object -> fetch(storage, object, copies)));
         return taken;
     }
 
-    private static void fetch(Storage storage, KeyObject object) {
+    private static void fetch(Storage storage, KeyObject object, int copies) {
         LocalDisk disk = storage.resources().disk();
         int percent = object.run.keyObjects() == 1 ? HELD_PERCENT_FOR_SMALL : HELD_PERCENT_FOR_LARGE;
         try {
-            if (disk.heldBytes() < disk.capBytes() / 100 * percent) {
+            if ((copies == 1 ? disk.shareBytes() : disk.heldBytes()) < disk.capBytes() / 100 * percent) {
                 storage.runs()
                         .open(object.run)
                         .keys()
-                        .keepLocally(object.number, object.run.id().toString());
+                        .keepLocally(object.number, object.run.id().toString(), copies);
             }
         } catch (CorruptException e) {
             // It may have been cleaned up by now. Whoever needs the object deals with its loss.

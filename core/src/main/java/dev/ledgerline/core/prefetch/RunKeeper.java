@@ -1,5 +1,6 @@
 package dev.ledgerline.core.prefetch;
 
+import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.index.Indexer;
@@ -43,6 +44,7 @@ public final class RunKeeper {
     private static final int ENTRY_BYTES = 48;
 
     private static final int FETCHED_AT_ONCE = 16;
+    private static final int BORROWED_AT_ONCE = 4;
     private static final int HEADS_AT_ONCE = 48;
 
     /** A round lasts as long as its slowest request, and a merge's results come faster than short rounds could take them. */
@@ -109,22 +111,24 @@ public final class RunKeeper {
         if (missing.isEmpty()) {
             return false;
         }
+        int copies = holdings.nextCopies(missing.get(0));
         if (missing.get(0).need() == Need.KEYS) {
             int fetched = KeysAhead.fetchSome(
-                    storage, missing.stream().map(Wanted::run).toList());
-            missing.subList(0, fetched).forEach(each -> holdings.note(each, true));
+                    storage, missing.stream().map(Wanted::run).toList(), copies);
+            missing.subList(0, fetched).forEach(each -> holdings.note(each, copies, true));
         } else {
-            fetchSome(missing, holdings);
+            fetchSome(missing, copies, holdings);
         }
         return true;
     }
 
     /** Fetches the first, and those like it that follow. */
-    private void fetchSome(List<Wanted> missing, Holdings holdings) {
+    private void fetchSome(List<Wanted> missing, int copies, Holdings holdings) {
         Wanted first = missing.get(0);
+        int indexesAtOnce = copies == 1 ? FETCHED_AT_ONCE : BORROWED_AT_ONCE;
         List<Wanted> together = missing.stream()
                 .takeWhile(each -> each.need() == first.need() && isSmall(each) == isSmall(first))
-                .limit(isSmall(first) ? SMALL_THINGS_PER_ROUND : first.need() == Need.INDEX ? FETCHED_AT_ONCE : 1)
+                .limit(isSmall(first) ? SMALL_THINGS_PER_ROUND : first.need() == Need.INDEX ? indexesAtOnce : 1)
                 .toList();
         // Plans are asking for the small things already, and would only fetch them themselves. So would a merge's
         // commit.
@@ -136,9 +140,9 @@ public final class RunKeeper {
                         together, !isCached ? 1 : first.need() == Need.HEAD ? HEADS_AT_ONCE : FETCHED_AT_ONCE, each -> {
                             boolean succeeded = false;
                             try {
-                                succeeded = fetch(each, holdings, oneCore);
+                                succeeded = fetch(each, copies, holdings, oneCore);
                             } finally {
-                                holdings.note(each, succeeded);
+                                holdings.note(each, copies, succeeded);
                             }
                         }));
     }
@@ -152,7 +156,18 @@ public final class RunKeeper {
         return small.hasCaughtUp() && large.hasCaughtUp();
     }
 
-    /** Whether a live run's paths and filters have been fetched. For any thread. */
+    /** Whether all that the lanes last wanted has been tried, in as many copies as the present members should have. For any thread. */
+    public boolean isSettled() {
+        return small.isSettled(members()) && large.isSettled(members());
+    }
+
+    private List<String> members() {
+        return storage.store() instanceof BlockCache cache
+                ? cache.sharing().owners().addresses()
+                : List.of();
+    }
+
+    /** Whether a live run's filters, and this member's share of its paths, have been fetched. For any thread. */
     public boolean isLocal(RunId run) {
         return small.hasEntries(run) || large.hasEntries(run);
     }
@@ -255,6 +270,7 @@ public final class RunKeeper {
 
     /** Has the disk hold what belongs to the wanted runs, and forgets the others. */
     private Holdings hold(Kind lane, Holdings holdings, List<Wanted> wanted) {
+        holdings.shareAmong(members());
         if (holdings.want(wanted)) {
             storage.resources()
                     .disk()
@@ -271,7 +287,7 @@ public final class RunKeeper {
     }
 
     /** Returns whether it is at hand now. */
-    private boolean fetch(Wanted wanted, Holdings holdings, Lock oneCore) {
+    private boolean fetch(Wanted wanted, int copies, Holdings holdings, Lock oneCore) {
         Run run = storage.runs().open(wanted.run());
         try {
             wanted.columns().stream()
@@ -279,7 +295,7 @@ public final class RunKeeper {
                     .forEach(column -> indexes.check(run, column));
             return switch (wanted.need()) {
                 case HEAD -> indexes.open(run, wanted.column()) != null;
-                case ENTRIES -> fetchEntries(run, wanted.columns(), holdings, oneCore);
+                case ENTRIES -> fetchEntries(run, wanted.columns(), copies, holdings, oneCore);
                 case KEYS -> throw new IllegalArgumentException("Keys are fetched by object.");
                 case FILTERS -> storage.runs().fetchFilters(run.ref());
                 case INDEX -> indexes.keepLocally(run, wanted.column());
@@ -291,11 +307,12 @@ public final class RunKeeper {
         }
     }
 
-    private boolean fetchEntries(Run run, List<FacetStreams> indexed, Holdings holdings, Lock oneCore) {
+    private boolean fetchEntries(Run run, List<FacetStreams> indexed, int copies, Holdings holdings, Lock oneCore) {
         boolean fits = storage.runs()
                 .fetchEntries(
                         run.ref(),
-                        indexed.stream().flatMap(FacetStreams::all).distinct().toList());
+                        indexed.stream().flatMap(FacetStreams::all).distinct().toList(),
+                        copies);
         holdings.noteEntries(run.ref().id(), fits);
         oneCore.lock();
         try {

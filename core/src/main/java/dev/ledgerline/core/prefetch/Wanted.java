@@ -2,6 +2,7 @@ package dev.ledgerline.core.prefetch;
 
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ record Wanted(RunRef run, Need need, List<FacetStreams> columns) {
         /** All of one column's stored index. */
         INDEX,
         KEYS
+    }
+
+    /** Whether it may be divided among the members. */
+    boolean isShared() {
+        return need == Need.INDEX || need == Need.KEYS || (need == Need.ENTRIES && !Runs.isSmall(run));
     }
 
     FacetStreams column() {

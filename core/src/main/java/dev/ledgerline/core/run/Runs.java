@@ -126,12 +126,16 @@ public final class Runs {
      * @return false if there was no room for all of it
      */
     public boolean fetchEntries(RunRef ref) {
-        return fetchEntries(ref, List.of());
+        return fetchEntries(ref, List.of(), 1);
     }
 
-    /** The same, with the blocks of {@code streams} if the run is small. They lie close together, so they come in one round. */
-    public boolean fetchEntries(RunRef ref, List<StreamId> streams) {
-        return fetch(ref, (part, out) -> {
+    /**
+     * The same, with the blocks of {@code streams} if the run is small. They lie close together, so they come in one round.
+     *
+     * @param copies how many members should keep each part of a large run. The others keep its filters and footer
+     */
+    public boolean fetchEntries(RunRef ref, List<StreamId> streams, int copies) {
+        return fetch(ref, isSmall(ref) ? null : new CachedObject.Share(ref.id().toString(), copies, 0), (part, out) -> {
             part.visitAllButBlocks(out);
             for (StreamId stream : isSmall(ref) ? streams : List.<StreamId>of()) {
                 IntStream.range(0, part.blockCount()).forEach(block -> part.visitBlock(stream, block, out));
@@ -141,7 +145,7 @@ public final class Runs {
 
     /** Like {@link #fetchEntries}, for a run in which searches seldom find anything. */
     public boolean fetchFilters(RunRef ref) {
-        return fetch(ref, Part::visitFilters);
+        return fetch(ref, null, Part::visitFilters);
     }
 
     /** Begins to fetch all of a run if it is small, which spares its reader the wait for its footer. Returns at once. */
@@ -198,7 +202,8 @@ public final class Runs {
         return isSmall(ref) && (ref.entryBytes() <= FETCHED_WHOLE_BYTES || ref.rows() <= Layout.BLOCK_ROWS);
     }
 
-    private boolean fetch(RunRef ref, BiConsumer<Part, Extents.Stretches> wanted) {
+    /** @param share null if every member keeps all that is wanted */
+    private boolean fetch(RunRef ref, CachedObject.@Nullable Share share, BiConsumer<Part, Extents.Stretches> wanted) {
         if (ref.isInline()) {
             return true;
         }
@@ -215,10 +220,20 @@ public final class Runs {
         }
         AtomicInteger next = new AtomicInteger();
         AtomicBoolean fits = new AtomicBoolean(true);
+        AtomicBoolean isFull = new AtomicBoolean();
         resources.cores().forEachBlocking(Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE), fetcher -> {
-            for (int i = next.getAndIncrement(); i < ref.parts() && fits.get(); i = next.getAndIncrement()) {
+            for (int i = next.getAndIncrement(); i < ref.parts() && !isFull.get(); i = next.getAndIncrement()) {
                 int part = i;
-                fits.compareAndSet(true, keep(run, part, out -> visit(run, part, wanted, out)));
+                CachedObject cached = run.object(part).cached();
+                Consumer<Extents.Stretches> all = out -> visit(run, part, wanted, out);
+                Consumer<Extents.Stretches> outline = out -> visit(run, part, Part::visitFilters, out);
+                boolean isHeld = (share == null || cached == null)
+                        ? keep(run, part, all)
+                        : cached.keepShare(share, spansOf(all), spansOf(outline));
+                if (!isHeld) {
+                    fits.set(false);
+                    isFull.compareAndSet(false, cached == null || !cached.isKeptOrOutlined());
+                }
             }
         });
         return fits.get();
@@ -229,12 +244,16 @@ public final class Runs {
         run.visitFooter(part, out);
     }
 
-    private boolean keep(Run run, int part, Consumer<Extents.Stretches> stretches) {
-        Supplier<List<Span>> spans = () -> {
+    private static Supplier<List<Span>> spansOf(Consumer<Extents.Stretches> stretches) {
+        return () -> {
             List<Span> visited = new ArrayList<>();
             stretches.accept((offset, length) -> visited.add(new Span(offset, length)));
             return Span.joined(visited, 0);
         };
+    }
+
+    private boolean keep(Run run, int part, Consumer<Extents.Stretches> stretches) {
+        Supplier<List<Span>> spans = spansOf(stretches);
         RunObject object = run.object(part);
         CachedObject cached = object.cached();
         if (cached != null) {

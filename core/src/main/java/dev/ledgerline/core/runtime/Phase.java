@@ -16,6 +16,9 @@ public enum Phase {
     INDEX,
     /** Calls to a remote store, and waits for what another thread is fetching. */
     STORE,
+    /** Waiting for bytes from other coordinators' disks. */
+    PEER,
+
     /** Reads of a local file that missed the page cache. */
     DISK,
     /** Passing a write to the sequencer, less what the sequencer accounts for. */
