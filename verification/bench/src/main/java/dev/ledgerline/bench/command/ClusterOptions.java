@@ -13,10 +13,10 @@ import picocli.CommandLine.Option;
 
 /** The coordinators that a benchmark starts. */
 public final class ClusterOptions {
-    private static final int MOST_COORDINATORS = 8;
+    private static final int MOST_COORDINATORS = 16;
     private static final long LEAST_MEMORY_BYTES = 256L << 20;
 
-    @Option(names = "--coordinators", paramLabel = "N", description = "From 1 to 8 (default: 1, or 3 with a relay).")
+    @Option(names = "--coordinators", paramLabel = "N", description = "From 1 to 16 (default: 1, or 3 with a relay).")
     private @Nullable Integer count;
 
     @Option(

@@ -5,6 +5,8 @@ import dev.ledgerline.bench.Lines;
 import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.bench.relay.Relay;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,8 +19,8 @@ import picocli.CommandLine.Option;
             "GET " + Relay.REPORT_PATH + " reports on the traffic, and DELETE also starts the count again."
         })
 final class RelayCommand extends ReportingCommand {
-    @Option(names = "--profile", required = true, description = "distant or narrow.")
-    private Profile profile = Profile.DISTANT;
+    @Option(names = "--profile", description = "distant or narrow (default: add no time).")
+    private Profile profile = Profile.DIRECTORY;
 
     @Option(
             names = "--listen",
@@ -33,21 +35,20 @@ final class RelayCommand extends ReportingCommand {
             paramLabel = "HOST:PORT",
             required = true,
             converter = Address.class,
-            description = "The S3 server, which must speak plain HTTP.")
-    private InetSocketAddress server = new InetSocketAddress(0);
+            split = ",",
+            description =
+                    "The S3 server, which must speak plain HTTP. Several MinIO servers with the same keys and bucket become one store.")
+    private List<InetSocketAddress> servers = new ArrayList<>();
 
     @Option(names = "--seed", paramLabel = "S", description = "Decides the delays (default: ${DEFAULT-VALUE}).")
     private long seed = 1;
 
     @Override
     public Integer call() throws InterruptedException {
-        if (profile == Profile.DIRECTORY) {
-            throw LedgerlineException.badRequest("A directory has no relay. Give --profile distant or narrow.");
-        }
-        if (listen.isUnresolved() || server.isUnresolved()) {
+        if (listen.isUnresolved() || servers.stream().anyMatch(InetSocketAddress::isUnresolved)) {
             throw LedgerlineException.badRequest("The host of --listen or of --to is unknown.");
         }
-        try (Relay relay = new Relay(listen, server, profile, seed)) {
+        try (Relay relay = new Relay(listen, servers, profile, seed)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> Lines.print(out(), "%s", relay.report())));
             Lines.print(out(), "Listening on port %d", relay.port());
             new CountDownLatch(1).await();

@@ -2,6 +2,7 @@ package dev.ledgerline.bench.relay;
 
 import dev.ledgerline.bench.model.Hashes;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,13 +17,15 @@ public final class Relay implements AutoCloseable {
     private final Tally tally = new Tally();
     private final Listener listener;
 
-    public Relay(InetSocketAddress listen, InetSocketAddress server, Profile profile, long seed) {
+    /** Several {@code servers} are {@link Shards}. */
+    public Relay(InetSocketAddress listen, List<InetSocketAddress> servers, Profile profile, long seed) {
         this.profile = profile;
         this.seed = seed;
         Link shared = newLink();
         this.listener = new Listener(listen, client -> {
             Link link = profile.sharesBandwidth() ? shared : newLink();
-            try (RelayedConnection connection = new RelayedConnection(client, server, link, this::draw, tally)) {
+            try (RelayedConnection connection =
+                    new RelayedConnection(client, new Shards(servers), link, this::draw, tally)) {
                 connection.serve();
             }
         });

@@ -6,7 +6,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpEntity;
@@ -18,6 +25,8 @@ import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpServerConnection;
+import org.apache.hc.core5.http.io.entity.BufferedHttpEntity;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
 import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.http.message.BasicClassicHttpResponse;
@@ -42,19 +51,19 @@ final class RelayedConnection implements AutoCloseable {
     private static final long LONGEST_IDLE_NANOS = 10_000_000_000L;
 
     private final DefaultBHttpServerConnection client = new DefaultBHttpServerConnection("http", Http1Config.DEFAULT);
-    private final InetSocketAddress serverAddress;
+    private final Shards shards;
     private final Link link;
     private final ToLongFunction<Boolean> delays;
     private final Tally tally;
     private final byte[] piece = new byte[PIECE_BYTES];
-    private @Nullable DefaultBHttpClientConnection server;
-    private long lastReplyNanos;
+    private final Map<InetSocketAddress, Upstream> upstreams = new HashMap<>();
+
+    private record Upstream(DefaultBHttpClientConnection connection, long usedNanos) {}
 
     /** @param delays draws the nanoseconds to add to a request, given whether it is a read */
-    RelayedConnection(
-            Socket socket, InetSocketAddress serverAddress, Link link, ToLongFunction<Boolean> delays, Tally tally)
+    RelayedConnection(Socket socket, Shards shards, Link link, ToLongFunction<Boolean> delays, Tally tally)
             throws IOException {
-        this.serverAddress = serverAddress;
+        this.shards = shards;
         this.link = link;
         this.delays = delays;
         this.tally = tally;
@@ -97,18 +106,24 @@ final class RelayedConnection implements AutoCloseable {
         }
         client.receiveRequestEntity(request);
         Body upload = Body.of(request, this);
-        DefaultBHttpClientConnection to = connectedServer();
+        List<DefaultBHttpClientConnection> servers = new ArrayList<>();
+        for (InetSocketAddress address : shards.serversFor(request.getPath())) {
+            servers.add(connectionTo(address));
+        }
+        if (servers.size() > 1 && upload != null) {
+            request.setEntity(new BufferedHttpEntity(upload));
+        }
         Threads.sleepUntil(arrivedNanos + drawnNanos / 2);
         long heldNanos = System.nanoTime() - arrivedNanos;
 
-        forward(request, upload, to);
+        for (DefaultBHttpClientConnection to : servers) {
+            forward(request, upload, to);
+        }
         long sentNanos = System.nanoTime();
-        ClassicHttpResponse reply = to.receiveResponseHeader();
+        ClassicHttpResponse reply =
+                servers.size() == 1 ? receive(method, servers.get(0)) : receiveJoined(request, servers);
         if (reply == null) {
             return false;
-        }
-        if (MessageSupport.canResponseHaveBody(method, reply)) {
-            to.receiveResponseEntity(reply);
         }
         Body download = Body.of(reply, this);
         long answeredNanos = System.nanoTime();
@@ -126,7 +141,6 @@ final class RelayedConnection implements AutoCloseable {
                     upload == null ? 0 : upload.bytes,
                     download == null ? 0 : download.bytes));
         }
-        lastReplyNanos = System.nanoTime();
         if (upload != null && reply.getCode() >= HttpStatus.SC_BAD_REQUEST) {
             close(); // MinIO hangs up after refusing a write, without saying so.
         }
@@ -155,20 +169,62 @@ final class RelayedConnection implements AutoCloseable {
         client.flush();
     }
 
-    private DefaultBHttpClientConnection connectedServer() throws IOException {
-        if (server == null || System.nanoTime() - lastReplyNanos > LONGEST_IDLE_NANOS) {
-            close();
-            server = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
-            server.bind(Listener.connect(serverAddress));
+    private static @Nullable ClassicHttpResponse receive(String method, DefaultBHttpClientConnection from)
+            throws IOException, HttpException {
+        ClassicHttpResponse reply = from.receiveResponseHeader();
+        if (reply != null && MessageSupport.canResponseHaveBody(method, reply)) {
+            from.receiveResponseEntity(reply);
         }
-        return server;
+        return reply;
+    }
+
+    /** A refusal if there is one. Otherwise all listings in one, or any server's reply to a delete. */
+    private static ClassicHttpResponse receiveJoined(
+            ClassicHttpRequest request, List<DefaultBHttpClientConnection> servers) throws IOException, HttpException {
+        List<ClassicHttpResponse> replies = new ArrayList<>();
+        List<String> bodies = new ArrayList<>();
+        for (DefaultBHttpClientConnection from : servers) {
+            ClassicHttpResponse reply = receive(request.getMethod(), from);
+            if (reply == null) {
+                throw new IOException("A server has hung up.");
+            }
+            replies.add(reply);
+            bodies.add(EntityUtils.toString(reply.getEntity(), StandardCharsets.UTF_8));
+        }
+        OptionalInt refusal = IntStream.range(0, bodies.size())
+                .filter(i -> bodies.get(i).contains("<Error>"))
+                .findFirst();
+        ClassicHttpResponse joined = replies.get(refusal.orElse(0));
+        joined.setEntity(new StringEntity(
+                refusal.isEmpty() && Shards.isListing(request.getPath())
+                        ? Shards.joinListings(request.getPath(), bodies)
+                        : bodies.get(refusal.orElse(0)),
+                StandardCharsets.UTF_8));
+        joined.removeHeaders(HttpHeaders.TRANSFER_ENCODING);
+        joined.setHeader(HttpHeaders.CONTENT_LENGTH, joined.getEntity().getContentLength());
+        return joined;
+    }
+
+    private DefaultBHttpClientConnection connectionTo(InetSocketAddress address) throws IOException {
+        Upstream known = upstreams.get(address);
+        if (known != null && System.nanoTime() - known.usedNanos > LONGEST_IDLE_NANOS) {
+            known.connection.close(CloseMode.IMMEDIATE);
+            known = null;
+        }
+        DefaultBHttpClientConnection connection =
+                known == null ? new DefaultBHttpClientConnection(Http1Config.DEFAULT) : known.connection;
+        if (known == null) {
+            connection.bind(Listener.connect(address));
+        }
+        upstreams.put(address, new Upstream(connection, System.nanoTime()));
+        return connection;
     }
 
     private static String kindOf(ClassicHttpRequest request, ClassicHttpResponse reply) {
         String method = request.getMethod();
         if (reply.getCode() >= HttpStatus.SC_BAD_REQUEST) {
             return method + " " + reply.getCode();
-        } else if (request.getPath().contains("list-type=")) {
+        } else if (Shards.isListing(request.getPath())) {
             return "LIST";
         } else if (request.getPath().contains("?delete")) {
             return "DELETE";
@@ -176,13 +232,11 @@ final class RelayedConnection implements AutoCloseable {
         return reply.getCode() == HttpStatus.SC_PARTIAL_CONTENT ? "GET range" : method;
     }
 
-    /** Drops the connection to the server. The client's is the listener's to close. */
+    /** Drops the connections to the servers. The client's is the listener's to close. */
     @Override
     public void close() {
-        if (server != null) {
-            server.close(CloseMode.IMMEDIATE);
-            server = null;
-        }
+        upstreams.values().forEach(upstream -> upstream.connection.close(CloseMode.IMMEDIATE));
+        upstreams.clear();
     }
 
     /** A body that passes at the link's pace. */

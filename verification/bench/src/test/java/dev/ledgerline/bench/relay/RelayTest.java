@@ -14,6 +14,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
@@ -69,7 +70,7 @@ class RelayTest {
         byte[] large = new byte[3_000_000];
         new SplittableRandom(1).nextBytes(large);
 
-        try (Relay relay = new Relay(ANY_PORT, echo.getAddress(), Profile.NARROW, 1)) {
+        try (Relay relay = new Relay(ANY_PORT, List.of(echo.getAddress()), Profile.NARROW, 1)) {
             String object = "127.0.0.1:" + relay.port() + "/bucket/a%20b%3Dc?x-id=PutObject";
             assertThat(put(object, new byte[1]).statusCode()).isEqualTo(412);
             HttpResponse<byte[]> reply = put(object, large);
