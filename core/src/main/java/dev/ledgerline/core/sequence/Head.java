@@ -73,7 +73,7 @@ public final class Head {
         this.leadership = leadership;
         this.check = new LogCheck(storage, log, history);
         this.audit = new Audit(log, history, check);
-        SharedChecks checks = new SharedChecks(platform);
+        SharedChecks<Entry.Fence> checks = new SharedChecks<>(platform);
         this.marker = new Marker(log, platform, checks);
         this.proofs = new ReadProofs(log, platform, checks, marker, this::peek);
         this.fences = new Fences(log, platform, check, this::lookNow);

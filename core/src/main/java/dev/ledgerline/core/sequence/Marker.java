@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Marker {
     private final Log log;
     private final Platform platform;
-    private final SharedChecks checks;
-    private final SharedChecks.Check existence;
+    private final SharedChecks<Entry.Fence> checks;
+    private final SharedChecks<Entry.Fence>.Check existence;
 
     private volatile Entry.@Nullable Fence gone;
     private volatile @Nullable Sighting lastSighting;
@@ -22,7 +22,7 @@ final class Marker {
     /** When a read began that found the term's marker. */
     private record Sighting(Entry.Fence term, long nanos) {}
 
-    Marker(Log log, Platform platform, SharedChecks checks) {
+    Marker(Log log, Platform platform, SharedChecks<Entry.Fence> checks) {
         this.platform = platform;
         this.log = log;
         this.checks = checks;
@@ -66,8 +66,8 @@ final class Marker {
     }
 
     /** Like {@link #exists}, by a read that others share. */
-    SharedChecks.Proof beginProof(Entry.Fence term) {
-        return checks.newProof(term).require(existence);
+    SharedChecks<Entry.Fence>.Proof beginProof(Entry.Fence term, SharedChecks.Haste haste) {
+        return checks.newProof(term, haste).require(existence);
     }
 
     /** Deletes the term's marker, so that no later read takes its sequencer's word. */

@@ -22,9 +22,9 @@ final class ReadProofs {
     private final Log log;
     private final Platform platform;
     private final Marker marker;
-    private final SharedChecks.Check lastSlot;
-    private final SharedChecks.Check lastTerm;
-    private final SharedChecks.Check lastRecord;
+    private final SharedChecks<Entry.Fence>.Check lastSlot;
+    private final SharedChecks<Entry.Fence>.Check lastTerm;
+    private final SharedChecks<Entry.Fence>.Check lastRecord;
 
     /** Until then no read need look for a later term or catalog record. */
     private volatile long unfollowedUntilNanos;
@@ -33,10 +33,10 @@ final class ReadProofs {
     final class Proof {
         private final long startNanos = platform.nanoTime();
         private final boolean seeksSuccessors = startNanos - unfollowedUntilNanos >= 0;
-        private final SharedChecks.Proof checks;
+        private final SharedChecks<Entry.Fence>.Proof checks;
 
         private Proof(Entry.Fence term) {
-            checks = marker.beginProof(term);
+            checks = marker.beginProof(term, SharedChecks.Haste.READ);
             if (seeksSuccessors) {
                 checks.require(lastTerm).require(lastRecord);
             }
@@ -61,7 +61,8 @@ final class ReadProofs {
     }
 
     /** @param newest the newest state that this process may serve */
-    ReadProofs(Log log, Platform platform, SharedChecks checks, Marker marker, Supplier<TableState> newest) {
+    ReadProofs(
+            Log log, Platform platform, SharedChecks<Entry.Fence> checks, Marker marker, Supplier<TableState> newest) {
         this.log = log;
         this.platform = platform;
         this.marker = marker;

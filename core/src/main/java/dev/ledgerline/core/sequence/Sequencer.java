@@ -1,6 +1,5 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Entry;
@@ -15,7 +14,6 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -25,17 +23,13 @@ import org.jspecify.annotations.Nullable;
  * Puts proposals in order and writes them to the log, for one term. Thread-safe.
  *
  * <p>Drafting, writing and acknowledging are separate stages. One thread at a time drafts a slot from all that is
- * waiting, and then sends it while another drafts the next. Slots are confirmed in order, and only then are their
- * proposals answered, so no answer rests on a draft whose earlier slots never land.
+ * waiting, and then sends it while another drafts the next. The {@link Pipeline} does the rest.
  */
 public final class Sequencer {
     /** For how long after sending a slot a sequencer may still tell readers that the log ends before it. */
     static final Duration WORD_LASTS = Duration.ofSeconds(1);
 
     private static final int PREPARATIONS = 6;
-
-    /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
-    private static final int SLOTS_PER_WRITE = 14;
 
     private static final int WORTH_A_SLOT = 48;
 
@@ -50,12 +44,9 @@ public final class Sequencer {
 
     // Guarded by this, which is never held across a call to the store or to a proposal.
     private final Deque<Ticket> queue = new ArrayDeque<>();
-    private final Deque<InFlightSlot> flights = new ArrayDeque<>();
+    private final Pipeline pipeline;
     private boolean drafting;
     private boolean ended;
-    private long lastSent;
-    private SlotId confirmed;
-    private long usualWriteNanos;
     private Forgetting forgetting = Forgetting.NONE;
 
     /**
@@ -77,8 +68,7 @@ public final class Sequencer {
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
-        this.lastSent = start.slot();
-        this.confirmed = LogCheck.lastOf(start);
+        this.pipeline = new Pipeline(head, platform, recent, start, this::end);
     }
 
     public long term() {
@@ -131,28 +121,20 @@ public final class Sequencer {
     }
 
     synchronized List<SlotId> storedInFlight() {
-        return flights.stream()
-                .filter(flight -> flight.isStored)
-                .map(flight -> LogCheck.lastOf(flight.draft.result()))
-                .toList();
+        return pipeline.stored();
     }
 
     synchronized boolean hasSentNothingAfter(TableState state) {
-        return state.isSequencedBy(term()) && state.slot() >= lastSent;
+        return state.isSequencedBy(term()) && state.slot() >= pipeline.lastSent();
     }
 
     /** False once a slot has been in flight for so long that a reader who cannot delete the marker may have served it. */
     synchronized boolean knowsEnd() {
-        InFlightSlot oldest = flights.peek();
-        return oldest == null || platform.nanoTime() - oldest.sentNanos < WORD_LASTS.toNanos();
+        return pipeline.isYoungerThan(WORD_LASTS);
     }
 
     synchronized boolean hasBeenStuckFor(Duration period) {
-        InFlightSlot oldest = flights.peek();
-        return oldest != null
-                && oldest.slot != null
-                && platform.nanoTime() - oldest.sentNanos > period.toNanos()
-                && head.leads(head.peek());
+        return pipeline.hasBeenWritingFor(period) && head.leads(head.peek());
     }
 
     private Ticket enqueue(Proposal proposal, int attempt) {
@@ -179,7 +161,7 @@ public final class Sequencer {
             throw withdraw(ticket)
                     ? LedgerlineException.busy(
                             "The store is too slow to take more writes. Nothing was written. Try again.")
-                    : outcomeUnknown("it is too slow");
+                    : Pipeline.outcomeUnknown("it is too slow");
         }
         Trace.explain(Phase.TURN, Phase.WRITE, ticket.writeNanos);
         if (ticket.failure != null) {
@@ -207,30 +189,18 @@ public final class Sequencer {
     private synchronized boolean takeTurn() {
         Ticket next = queue.peek();
         boolean taken =
-                next != null && !drafting && (ended || flights.isEmpty() || inDoubt() != null || mayOverlap(next));
+                next != null && !drafting && (ended || pipeline.isEmpty() || inDoubt() != null || mayOverlap(next));
         drafting |= taken;
         return taken;
     }
 
     /** A sequencer without its marker may have a successor, which would never catch up with a full pipeline. */
     private boolean mayOverlap(Ticket next) {
-        return flights.size() < Log.MAX_IN_FLIGHT
-                && head.marker().isInForce(fence)
-                && !next.proposal.opensSlot()
-                && isBuiltOnHead();
-    }
-
-    /** Not so after a rebuild, whose way around damage the next draft must take. */
-    @SuppressWarnings("ReferenceEquality")
-    private boolean isBuiltOnHead() {
-        return flights.element().draft.base() == head.peek();
+        return pipeline.takesAnother() && head.marker().isInForce(fence) && !next.proposal.opensSlot();
     }
 
     private synchronized @Nullable InFlightSlot inDoubt() {
-        return flights.stream()
-                .filter(flight -> flight.outcome == InFlightSlot.Outcome.IN_DOUBT)
-                .findFirst()
-                .orElse(null);
+        return pipeline.inDoubt();
     }
 
     /** For the thread that has taken the turn, which it gives up before it waits for the store. */
@@ -280,7 +250,7 @@ public final class Sequencer {
     private boolean mayFollow() {
         SlotId last;
         synchronized (this) {
-            last = confirmed;
+            last = pipeline.confirmed();
         }
         try {
             return check.mayFollow(last);
@@ -299,9 +269,7 @@ public final class Sequencer {
     private void pace() {
         long leftNanos;
         synchronized (this) {
-            leftNanos = flights.isEmpty() || queue.size() >= WORTH_A_SLOT
-                    ? 0
-                    : flights.getLast().sentNanos + usualWriteNanos / SLOTS_PER_WRITE - platform.nanoTime();
+            leftNanos = queue.size() >= WORTH_A_SLOT ? 0 : pipeline.nanosUntilNext();
         }
         if (leftNanos > 0) {
             platform.sleep(Duration.ofNanos(leftNanos));
@@ -316,9 +284,8 @@ public final class Sequencer {
             if (ended || !Objects.equals(leadership.sequencer(), this)) {
                 throw new NotSequencerException();
             }
-            if (!flights.isEmpty()) {
-                TableState tip = flights.getLast().draft.result();
-                return next != null && mayOverlap(next) ? requireOwn(tip) : null;
+            if (!pipeline.isEmpty()) {
+                return next != null && mayOverlap(next) ? requireOwn(pipeline.tip()) : null;
             }
             known = head.peek();
         }
@@ -337,7 +304,8 @@ public final class Sequencer {
         Ticket next = queue.peek();
         boolean mustWait = next != null
                 && next.proposal.opensSlot()
-                && (!draft.isEmpty() || draft.base().slot() > confirmed.number());
+                && (!draft.isEmpty()
+                        || draft.base().slot() > pipeline.confirmed().number());
         return mustWait || draft.isFull() ? null : queue.poll();
     }
 
@@ -357,9 +325,8 @@ public final class Sequencer {
         if (more != null) {
             forgetting = more.after(forgetting);
         }
-        InFlightSlot flight = new InFlightSlot(draft, fence, confirmed, log, check, platform);
-        flights.add(flight);
-        lastSent = draft.result().slot();
+        InFlightSlot flight = new InFlightSlot(draft, fence, pipeline.confirmed(), log, check, platform);
+        pipeline.add(flight);
         return flight;
     }
 
@@ -376,67 +343,13 @@ public final class Sequencer {
     }
 
     private void land(InFlightSlot flight, InFlightSlot.Outcome outcome, @Nullable RuntimeException failure) {
-        List<Runnable> answers = new ArrayList<>();
+        List<Runnable> answers;
         synchronized (this) {
-            long tookNanos = platform.nanoTime() - flight.sentNanos;
-            flight.outcome = outcome;
-            if (outcome == InFlightSlot.Outcome.IN_DOUBT && flight.slot == null) {
-                answers.add(answer(flight, Objects.requireNonNullElseGet(failure, Head::failedToRead)));
-                flights.remove(flight);
-            } else if (outcome == InFlightSlot.Outcome.IN_DOUBT) {
-                String cause = failure == null ? "the coordinator failed" : String.valueOf(failure.getMessage());
-                flights.stream()
-                        .dropWhile(earlier -> !earlier.equals(flight))
-                        .forEach(later -> answers.add(answer(later, outcomeUnknown(cause))));
-            } else if (flight.slot != null) {
-                usualWriteNanos += (Math.min(tookNanos, 2 * usualWriteNanos + 10_000_000) - usualWriteNanos) / 16;
-            }
-            confirmInOrder(answers);
+            answers = pipeline.land(flight, outcome, failure);
         }
         // The next slot first: a woken thread may take this one's core.
         goOn();
         answers.forEach(Runnable::run);
-    }
-
-    private void confirmInOrder(List<Runnable> answers) {
-        while (!flights.isEmpty()) {
-            InFlightSlot first = flights.element();
-            switch (first.outcome) {
-                case PENDING, IN_DOUBT -> {
-                    return;
-                }
-                case WON -> confirm(flights.remove(), answers);
-                case LOST, OVERTAKEN -> {
-                    // The slots behind a lost one are left out too. Behind a mere check, each has its own outcome.
-                    for (int left = first.slot == null ? 1 : flights.size(); left > 0; left--) {
-                        answers.add(answer(
-                                flights.remove(),
-                                first.outcome == InFlightSlot.Outcome.LOST
-                                        ? new NotSequencerException()
-                                        : outcomeUnknown(first.doubt)));
-                    }
-                    end();
-                }
-            }
-        }
-    }
-
-    private void confirm(InFlightSlot flight, List<Runnable> answers) {
-        if (flight.slot != null) {
-            confirmed = LogCheck.lastOf(flight.draft.result());
-            recent.add(confirmed.number(), flight.bytes());
-            head.offer(flight.draft.base(), flight.draft.result());
-        }
-        answers.add(answer(flight, null));
-    }
-
-    private Runnable answer(InFlightSlot flight, @Nullable RuntimeException instead) {
-        List<Ticket> tickets = flight.takeTickets();
-        long writeNanos = platform.nanoTime() - flight.sentNanos;
-        return () -> tickets.forEach(ticket -> {
-            ticket.writeNanos = writeNanos;
-            ticket.settle(instead);
-        });
     }
 
     private synchronized void end() {
@@ -451,12 +364,5 @@ public final class Sequencer {
             queue.clear();
         }
         waiting.forEach(ticket -> ticket.settle(cause));
-    }
-
-    private static LedgerlineException outcomeUnknown(String cause) {
-        return new LedgerlineException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "The store did not confirm the write (" + cause
-                        + "). Repeat the request with the same Idempotency-Key to find out.");
     }
 }

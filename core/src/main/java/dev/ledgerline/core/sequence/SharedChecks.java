@@ -1,7 +1,6 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
@@ -13,15 +12,14 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /**
- * Small questions to the store about a term, which many requests ask. The reads of a question overlap, and each serves
+ * Small questions to the store which many requests ask. The reads of a question overlap, and each serves
  * every proof that wanted it before it began. So one slow read holds up nobody, and their number does not grow with the
  * load. Thread-safe.
+ *
+ * @param <S> what they are about, such as a term. A read serves only proofs with an equal subject
  */
-final class SharedChecks {
-    private static final int MAX_READS_IN_FLIGHT = 8;
-
-    /** A new read begins after this share of the usual time of one. */
-    private static final int READS_PER_ROUND_TRIP = 3;
+final class SharedChecks<S> {
+    private static final int MAX_READS_IN_FLIGHT = 10;
 
     private static final long LEAST_SPACING_NANOS = 2_000_000;
 
@@ -30,6 +28,29 @@ final class SharedChecks {
 
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+    /** How eagerly a proof begins reads: the share of the usual time of one that lies between them, until it has one under way, and from then on. */
+    enum Haste {
+        /** Only a sequencer has these, one for each slot, and every commit waits for all of it. */
+        AFTER_WRITE(1 / 16.0, 1 / 3.0),
+        READ(1 / 3.0, 1 / 3.0),
+        /** It has the time of a write and of the proof behind that. */
+        BESIDE_WRITE(1 / 16.0, 1.25);
+
+        private final double firstReads;
+        private final double hedges;
+
+        Haste(double firstReads, double hedges) {
+            this.firstReads = firstReads;
+            this.hedges = hedges;
+        }
+
+        private long spacingNanos(long usualNanos, boolean hasRead) {
+            return hasRead
+                    ? Math.max(LEAST_HEDGE_NANOS, (long) (usualNanos * hedges))
+                    : Math.max(LEAST_SPACING_NANOS, (long) (usualNanos * firstReads));
+        }
+    }
+
     private final Platform platform;
 
     SharedChecks(Platform platform) {
@@ -37,17 +58,18 @@ final class SharedChecks {
     }
 
     /** @param question makes one request */
-    Check newCheck(Predicate<Entry.Fence> question) {
+    Check newCheck(Predicate<S> question) {
         return new Check(question);
     }
 
-    Proof newProof(Entry.Fence term) {
-        return new Proof(term);
+    Proof newProof(S subject, Haste haste) {
+        return new Proof(subject, haste);
     }
 
     /** One request's wait to see some checks hold. For one thread. */
     final class Proof {
-        private final Entry.Fence term;
+        private final S subject;
+        private final Haste haste;
         private final List<Check> checks = new ArrayList<>();
         private final Semaphore settled = new Semaphore(0);
 
@@ -55,8 +77,9 @@ final class SharedChecks {
         private int unanswered;
         private boolean hasFailed;
 
-        private Proof(Entry.Fence term) {
-            this.term = term;
+        private Proof(S subject, Haste haste) {
+            this.haste = haste;
+            this.subject = subject;
         }
 
         /** Only a read that begins from now on will do. */
@@ -118,7 +141,7 @@ final class SharedChecks {
 
     /** One question. Its fields are guarded by the enclosing instance. */
     final class Check {
-        private final Predicate<Entry.Fence> question;
+        private final Predicate<S> question;
 
         /** For each proof that waits, how many reads began too early. */
         private final Map<Proof, Long> readsBefore = new LinkedHashMap<>();
@@ -128,7 +151,7 @@ final class SharedChecks {
         private long startedNanos;
         private long usualNanos;
 
-        private Check(Predicate<Entry.Fence> question) {
+        private Check(Predicate<S> question) {
             this.question = question;
         }
 
@@ -141,8 +164,7 @@ final class SharedChecks {
                 if (before == null) {
                     return Long.MAX_VALUE;
                 }
-                spacingNanos = Math.max(
-                        reads > before ? LEAST_HEDGE_NANOS : LEAST_SPACING_NANOS, usualNanos / READS_PER_ROUND_TRIP);
+                spacingNanos = proof.haste.spacingNanos(usualNanos, reads > before);
                 long leftNanos = startedNanos + spacingNanos - platform.nanoTime();
                 if (inFlight >= MAX_READS_IN_FLIGHT) {
                     return spacingNanos;
@@ -153,23 +175,23 @@ final class SharedChecks {
                 inFlight++;
                 startedNanos = platform.nanoTime();
             }
-            platform.start(() -> read(proof.term, number));
+            platform.start(() -> read(proof.subject, number));
             return spacingNanos;
         }
 
-        private void read(Entry.Fence term, long number) {
+        private void read(S subject, long number) {
             long startNanos = platform.nanoTime();
             boolean held = false;
             try {
-                held = IoClass.LOG.call(() -> question.test(term));
+                held = IoClass.LOG.call(() -> question.test(subject));
             } catch (LedgerlineException e) {
                 // Those who waited ask for themselves, and report the store's trouble if it lasts.
             } finally {
-                settle(term, number, held, platform.nanoTime() - startNanos);
+                settle(subject, number, held, platform.nanoTime() - startNanos);
             }
         }
 
-        private void settle(Entry.Fence term, long number, boolean held, long tookNanos) {
+        private void settle(S subject, long number, boolean held, long tookNanos) {
             synchronized (SharedChecks.this) {
                 inFlight--;
                 // A stall must not space the reads that are there to get around it.
@@ -177,8 +199,8 @@ final class SharedChecks {
                         ? tookNanos
                         : usualNanos + (Math.min(tookNanos, 2 * usualNanos) - usualNanos) / 16;
                 readsBefore.entrySet().removeIf(waiting -> {
-                    boolean isServed =
-                            waiting.getValue() < number && waiting.getKey().term.equals(term);
+                    boolean isServed = waiting.getValue() < number
+                            && waiting.getKey().subject.equals(subject);
                     if (isServed) {
                         waiting.getKey().note(held);
                     }

@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -28,6 +29,10 @@ final class WriteCheck {
     private final Entry.Fence term;
     private final long fenceSlot;
     private final boolean isCondemned;
+    private final SharedChecks<SlotId> shared;
+
+    /** What {@link #lookForDamage} asks, hedged so that the slowest of them seldom outlasts the write. */
+    private final List<SharedChecks<SlotId>.Check> soundness;
 
     WriteCheck(Storage storage, Log log, Head head, Entry.Fence term, long fenceSlot, boolean isCondemned) {
         this.isCondemned = isCondemned;
@@ -38,6 +43,12 @@ final class WriteCheck {
         this.marker = head.marker();
         this.term = term;
         this.fenceSlot = fenceSlot;
+        this.shared = new SharedChecks<>(storage.platform());
+        this.soundness = List.of(
+                shared.newCheck(slot -> log.binding().isKept()),
+                shared.newCheck(log::holds),
+                shared.newCheck(slot -> log.isStored(Math.max(fenceSlot, slot.number() - 1))),
+                shared.newCheck(slot -> marker.isOfLastTerm(term)));
     }
 
     /**
@@ -78,6 +89,26 @@ final class WriteCheck {
                     write.run();
                     isMarked.set(isMarked());
                 },
+                () -> {
+                    if (!isRemote || !seemsSound(confirmed)) {
+                        lookForDamage(confirmed);
+                    }
+                });
+        check.requireRunning();
+        if (log.binding().hasEnded()) {
+            throw new TableEndedException(log.binding().name());
+        }
+        return isMarked.get() && !marker.isGone(term);
+    }
+
+    private boolean seemsSound(SlotId confirmed) {
+        SharedChecks<SlotId>.Proof proof = shared.newProof(confirmed, SharedChecks.Haste.BESIDE_WRITE);
+        soundness.forEach(proof::require);
+        return proof.await();
+    }
+
+    private void lookForDamage(SlotId confirmed) {
+        check.together(
                 // Whatever this finds, the binding remembers.
                 log.binding()::isKept,
                 () -> check.requireBase(confirmed),
@@ -88,18 +119,16 @@ final class WriteCheck {
                     }
                 },
                 () -> marker.isOfLastTerm(term));
-        check.requireRunning();
-        if (log.binding().hasEnded()) {
-            throw new TableEndedException(log.binding().name());
-        }
-        return isMarked.get() && !marker.isGone(term);
     }
 
     private boolean isMarked() {
         if (isCondemned) {
             return check.allOf(() -> marker.exists(term), () -> !log.binding().hasSuccessor());
         }
-        return (isRemote && marker.beginProof(term).await()) || marker.exists(term);
+        return (isRemote
+                        && marker.beginProof(term, SharedChecks.Haste.AFTER_WRITE)
+                                .await())
+                || marker.exists(term);
     }
 
     private boolean awaitVerdict(TableState result) {

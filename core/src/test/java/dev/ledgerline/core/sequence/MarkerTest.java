@@ -8,6 +8,7 @@ import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.sequence.SharedChecks.Haste;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -29,7 +30,7 @@ class MarkerTest {
             Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
             Binding.unpublished("t", Placement.inPlace("t")));
 
-    private final SharedChecks checks = new SharedChecks(clock);
+    private final SharedChecks<Entry.Fence> checks = new SharedChecks<>(clock);
     private final Marker marker = new Marker(log, clock, checks);
 
     @AfterEach
@@ -40,13 +41,13 @@ class MarkerTest {
     @Test
     void aReadThatBeganBeforeTheProofIsNone() {
         log.markers().create(TERM.term());
-        List<SharedChecks.Proof> later = new ArrayList<>();
+        List<SharedChecks<Entry.Fence>.Proof> later = new ArrayList<>();
         store.at(0, Kind.ANSWER.of("terms/"), () -> {
             log.markers().delete(TERM.term());
-            later.add(marker.beginProof(TERM));
+            later.add(marker.beginProof(TERM, Haste.READ));
         });
 
-        assertThat(marker.beginProof(TERM).await()).isTrue();
+        assertThat(marker.beginProof(TERM, Haste.READ).await()).isTrue();
         assertThat(later.get(0).await()).isFalse();
     }
 
@@ -54,7 +55,7 @@ class MarkerTest {
     void aMarkerIsNoneIfAnotherCheckFails() {
         log.markers().create(TERM.term());
 
-        assertThat(marker.beginProof(TERM)
+        assertThat(marker.beginProof(TERM, Haste.READ)
                         .require(checks.newCheck(term -> false))
                         .await())
                 .isFalse();
@@ -67,10 +68,10 @@ class MarkerTest {
         log.markers().create(next.term());
         store.at(0, Kind.READ.of("terms/"), () -> {
             clock.advance(Duration.ofSeconds(1));
-            assertThat(marker.beginProof(next).await()).isTrue();
+            assertThat(marker.beginProof(next, Haste.READ).await()).isTrue();
         });
 
-        assertThat(marker.beginProof(TERM).await()).isFalse();
+        assertThat(marker.beginProof(TERM, Haste.READ).await()).isFalse();
     }
 
     @Test
@@ -78,7 +79,7 @@ class MarkerTest {
         log.markers().create(TERM.term());
         store.failAt(Kind.READ.of("terms/"));
 
-        assertThat(marker.beginProof(TERM).await()).isFalse();
+        assertThat(marker.beginProof(TERM, Haste.READ).await()).isFalse();
         assertThat(marker.isInForce(TERM)).isTrue();
     }
 }

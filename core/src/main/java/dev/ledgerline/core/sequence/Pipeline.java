@@ -1,0 +1,171 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.sequence.InFlightSlot.Outcome;
+import dev.ledgerline.core.state.TableState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of one term that are in flight. They land in any order and are confirmed in order, and only then are their
+ * proposals answered, so no answer rests on a draft whose earlier slots never land. Guarded by its sequencer.
+ */
+final class Pipeline {
+    /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
+    private static final int SLOTS_PER_WRITE = 14;
+
+    private final Head head;
+    private final Platform platform;
+    private final RecentSlots recent;
+    private final Runnable endTerm;
+    private final Deque<InFlightSlot> flights = new ArrayDeque<>();
+    private long lastSent;
+    private SlotId confirmed;
+    private long usualWriteNanos;
+
+    Pipeline(Head head, Platform platform, RecentSlots recent, TableState start, Runnable endTerm) {
+        this.head = head;
+        this.platform = platform;
+        this.recent = recent;
+        this.endTerm = endTerm;
+        this.lastSent = start.slot();
+        this.confirmed = LogCheck.lastOf(start);
+    }
+
+    static LedgerlineException outcomeUnknown(String cause) {
+        return new LedgerlineException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The store did not confirm the write (" + cause
+                        + "). Repeat the request with the same Idempotency-Key to find out.");
+    }
+
+    boolean isEmpty() {
+        return flights.isEmpty();
+    }
+
+    SlotId confirmed() {
+        return confirmed;
+    }
+
+    long lastSent() {
+        return lastSent;
+    }
+
+    /** The state behind the last slot in flight, of which there must be one. */
+    TableState tip() {
+        return flights.getLast().draft.result();
+    }
+
+    /** Whether a draft may build on the {@link #tip}. Not so after a rebuild, whose way around damage it must take. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean takesAnother() {
+        return flights.size() < Log.MAX_IN_FLIGHT && flights.element().draft.base() == head.peek();
+    }
+
+    /** Until a slot that is not full is due. Not positive if it is. */
+    long nanosUntilNext() {
+        return flights.isEmpty()
+                ? 0
+                : flights.getLast().sentNanos + usualWriteNanos / SLOTS_PER_WRITE - platform.nanoTime();
+    }
+
+    @Nullable
+    InFlightSlot inDoubt() {
+        return flights.stream()
+                .filter(flight -> flight.outcome == Outcome.IN_DOUBT)
+                .findFirst()
+                .orElse(null);
+    }
+
+    List<SlotId> stored() {
+        return flights.stream()
+                .filter(flight -> flight.isStored)
+                .map(flight -> LogCheck.lastOf(flight.draft.result()))
+                .toList();
+    }
+
+    boolean isYoungerThan(Duration period) {
+        InFlightSlot oldest = flights.peek();
+        return oldest == null || platform.nanoTime() - oldest.sentNanos < period.toNanos();
+    }
+
+    boolean hasBeenWritingFor(Duration period) {
+        InFlightSlot oldest = flights.peek();
+        return oldest != null && oldest.slot != null && platform.nanoTime() - oldest.sentNanos > period.toNanos();
+    }
+
+    void add(InFlightSlot flight) {
+        flights.add(flight);
+        lastSent = flight.draft.result().slot();
+    }
+
+    /** Returns the answers that are now due, for the caller to give outside its lock. */
+    List<Runnable> land(InFlightSlot flight, Outcome outcome, @Nullable RuntimeException failure) {
+        List<Runnable> answers = new ArrayList<>();
+        long tookNanos = platform.nanoTime() - flight.sentNanos;
+        flight.outcome = outcome;
+        if (outcome == Outcome.IN_DOUBT && flight.slot == null) {
+            answers.add(answer(flight, Objects.requireNonNullElseGet(failure, Head::failedToRead)));
+            flights.remove(flight);
+        } else if (outcome == Outcome.IN_DOUBT) {
+            String cause = failure == null ? "the coordinator failed" : String.valueOf(failure.getMessage());
+            flights.stream()
+                    .dropWhile(earlier -> !earlier.equals(flight))
+                    .forEach(later -> answers.add(answer(later, outcomeUnknown(cause))));
+        } else if (flight.slot != null) {
+            usualWriteNanos += (Math.min(tookNanos, 2 * usualWriteNanos + 10_000_000) - usualWriteNanos) / 16;
+        }
+        confirmInOrder(answers);
+        return answers;
+    }
+
+    private void confirmInOrder(List<Runnable> answers) {
+        while (!flights.isEmpty()) {
+            InFlightSlot first = flights.element();
+            switch (first.outcome) {
+                case PENDING, IN_DOUBT -> {
+                    return;
+                }
+                case WON -> confirm(flights.remove(), answers);
+                case LOST, OVERTAKEN -> {
+                    // The slots behind a lost one are left out too. Behind a mere check, each has its own outcome.
+                    for (int left = first.slot == null ? 1 : flights.size(); left > 0; left--) {
+                        answers.add(answer(
+                                flights.remove(),
+                                first.outcome == Outcome.LOST
+                                        ? new NotSequencerException()
+                                        : outcomeUnknown(first.doubt)));
+                    }
+                    endTerm.run();
+                }
+            }
+        }
+    }
+
+    private void confirm(InFlightSlot flight, List<Runnable> answers) {
+        if (flight.slot != null) {
+            confirmed = LogCheck.lastOf(flight.draft.result());
+            recent.add(confirmed.number(), flight.bytes());
+            head.offer(flight.draft.base(), flight.draft.result());
+        }
+        answers.add(answer(flight, null));
+    }
+
+    private Runnable answer(InFlightSlot flight, @Nullable RuntimeException instead) {
+        List<Ticket> tickets = flight.takeTickets();
+        long writeNanos = platform.nanoTime() - flight.sentNanos;
+        return () -> tickets.forEach(ticket -> {
+            ticket.writeNanos = writeNanos;
+            ticket.settle(instead);
+        });
+    }
+}
