@@ -75,7 +75,7 @@ final class Sweep {
             String name = names.get(i).objectName();
             Slot slot;
             try {
-                if (!table.log().isInLog(names.get(i))) {
+                if (!table.log().listing().isInLog(names.get(i))) {
                     slots.add(name);
                     return;
                 }

@@ -15,11 +15,11 @@ public final class Markers {
     private static final int LISTED = 1000;
 
     private final Store store;
-    private final Log log;
+    private final Silence silence;
 
-    Markers(Store store, Log log) {
+    Markers(Store store, Silence silence) {
         this.store = store;
-        this.log = log;
+        this.silence = silence;
     }
 
     /**
@@ -32,7 +32,7 @@ public final class Markers {
     }
 
     public boolean exists(long term) {
-        return log.watched(() -> IoClass.LOG.call(() -> store.read(nameOf(term)) != null));
+        return silence.watch(() -> IoClass.LOG.call(() -> store.read(nameOf(term)) != null));
     }
 
     public void delete(long term) {

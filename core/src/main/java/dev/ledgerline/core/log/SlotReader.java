@@ -39,7 +39,8 @@ public final class SlotReader implements AutoCloseable {
         PAST
     }
 
-    private final Log log;
+    private final SlotObjects objects;
+    private final Terms terms;
     private final Storage storage;
     private final Use use;
     private final long first;
@@ -51,8 +52,9 @@ public final class SlotReader implements AutoCloseable {
     private long fetchedUpTo;
 
     /** @param likelyLast the slots up to here exist and will probably be wanted, so they are asked for together */
-    SlotReader(Log log, Storage storage, Use use, long first, long likelyLast, long last) {
-        this.log = log;
+    SlotReader(SlotObjects objects, Terms terms, Storage storage, Use use, long first, long likelyLast, long last) {
+        this.objects = objects;
+        this.terms = terms;
         this.storage = storage;
         this.use = use;
         this.first = first;
@@ -101,23 +103,25 @@ public final class SlotReader implements AutoCloseable {
     }
 
     private boolean lacks(long number) {
-        SlotName name = log.terms().nameOf(number);
-        return !fetched.containsKey(number) && log.cached(name) == null && !(use == Use.PAST && log.hasCopy(name));
+        SlotName name = terms.nameOf(number);
+        return !fetched.containsKey(number)
+                && objects.cached(name) == null
+                && !(use == Use.PAST && objects.hasCopy(name));
     }
 
     /** Slots are decoded one at a time, since that can take twenty times their size. */
     private @Nullable Slot atHand(long number) {
         sizes.remove(number);
-        SlotName name = log.terms().nameOf(number);
+        SlotName name = terms.nameOf(number);
         Fetched some = fetched.remove(number);
         if (some != null) {
             some.memory.run();
             if (some.name.equals(name)) {
-                return use == Use.KEEP ? log.open(name, some.bytes) : log.decode(name, some.bytes);
+                return use == Use.KEEP ? objects.open(name, some.bytes) : objects.decode(name, some.bytes);
             }
         }
-        Slot cached = log.cached(name);
-        return cached == null && use == Use.PAST ? log.readCopy(name) : cached;
+        Slot cached = objects.cached(name);
+        return cached == null && use == Use.PAST ? objects.readCopy(name) : cached;
     }
 
     /** Reads the next slot, and meanwhile fetches some that follow it. */
@@ -127,7 +131,7 @@ public final class SlotReader implements AutoCloseable {
         AtomicReference<@Nullable Slot> slot = new AtomicReference<>();
         storage.resources().cores().forEachBlocking((int) Math.min(last - next + 1, Math.max(1, width)), i -> {
             if (i == 0) {
-                slot.set(log.read(log.terms().nameOf(next), use == Use.KEEP));
+                slot.set(objects.read(terms.nameOf(next), use == Use.KEEP));
             } else if (lacks(next + i)) {
                 fetch(next + i);
             }
@@ -137,7 +141,7 @@ public final class SlotReader implements AutoCloseable {
 
     /** Does nothing if there is no memory for the slot. */
     private void fetch(long number) {
-        SlotName slot = log.terms().nameOf(number);
+        SlotName slot = terms.nameOf(number);
         String name = slot.objectName();
         AtomicReference<byte @Nullable []> small = new AtomicReference<>();
         Allowance.Share memory = null;

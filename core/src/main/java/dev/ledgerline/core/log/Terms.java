@@ -69,6 +69,10 @@ public final class Terms {
         return fence;
     }
 
+    long numberOf(SlotName name) {
+        return name.isFence() ? firstSlotOf(name.ordinal()) : name.number();
+    }
+
     /** For a term that is known to have begun. */
     long firstSlotOf(long ordinal) {
         Long first = find(ordinal);

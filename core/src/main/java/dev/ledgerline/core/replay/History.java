@@ -208,7 +208,7 @@ public final class History {
     public void requireEnd(long slot) {
         storage.fetchSideBySide(2, i -> {
             if (i == 0) {
-                log.requireNoHole(slot + 1);
+                log.listing().requireNoHole(slot + 1);
             } else if (hasRootAfter(slot)) {
                 log.require(slot + 1);
             }

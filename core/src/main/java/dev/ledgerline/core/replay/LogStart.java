@@ -89,7 +89,7 @@ final class LogStart {
     /** Cleanup leaves the fences, of which slot 0 is one, and nothing else. A single absent slot shows no such work. */
     private boolean isSwept(long from, long to) {
         try {
-            List<Long> left = log.list(from, SLOTS_LISTED).stream()
+            List<Long> left = log.listing().list(from, SLOTS_LISTED).stream()
                     .filter(slot -> slot < to)
                     .toList();
             return left.size() < Math.min(SLOTS_LISTED, to - from - 1)

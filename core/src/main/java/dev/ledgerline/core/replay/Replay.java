@@ -48,13 +48,13 @@ public final class Replay {
 
     /** Applies every slot there is, and makes sure that no power cut can take the last one back. */
     public TableState toEnd() {
-        log.readToEnd(state.slot() + 1, this::applyUnsynced);
+        log.listing().readToEnd(state.slot() + 1, this::applyUnsynced);
         return durable();
     }
 
     /** Like {@link #toEnd}, but returns null if that is {@code slots} or more away. The replay can then go on. */
     public @Nullable TableState toEndWithin(int slots) {
-        return log.readToEndWithin(slots, state.slot() + 1, this::applyUnsynced) ? durable() : null;
+        return log.listing().readToEndWithin(slots, state.slot() + 1, this::applyUnsynced) ? durable() : null;
     }
 
     /** The first fence of format 3 ends what earlier formats wrote, whatever they had in flight. */
@@ -148,7 +148,7 @@ public final class Replay {
         }
         TableState next = transitions.apply(state, slot, lastVersion);
         if (next.termOrdinal() > state.termOrdinal()) {
-            log.requireNoConfirmedSlotBehind(slot);
+            log.listing().requireNoConfirmedSlotBehind(slot);
         }
         state = next;
     }

@@ -42,7 +42,7 @@ final class Audit {
     private void requireNoHoleUpTo(TableState known) {
         RootName root = Roots.newestOf(known);
         long firstReplayed = root == null ? known.firstSlot() : root.slot() + 1;
-        OptionalLong absent = log.firstAbsent(Math.min(firstReplayed, auditedSlot), known.slot());
+        OptionalLong absent = log.listing().firstAbsent(Math.min(firstReplayed, auditedSlot), known.slot());
         if (absent.isEmpty() || log.holdsOrHasPassed(new SlotId(absent.getAsLong(), null))) {
             return;
         }

@@ -105,7 +105,7 @@ final class HighWatermark {
                 return true;
             }
             unanswered = word < 0 ? unanswered + 1 : 0;
-            List<Long> listed = log.list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
+            List<Long> listed = log.listing().list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
             if (isConfirmedBy(listed, found) || hasMilestone(found) || !marker.exists(term)) {
                 return true;
             } else if (!listed.equals(later)) {

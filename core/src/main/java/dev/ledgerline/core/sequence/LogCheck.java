@@ -148,7 +148,9 @@ final class LogCheck {
     private void heedMilestone() {
         log.milestones()
                 .newest()
-                .filter(reached -> !log.holdsOrHasPassed(reached.slotId()) && !log.isGone() && !goesOnFrom(reached))
+                .filter(reached -> !log.holdsOrHasPassed(reached.slotId())
+                        && !log.listing().isGone()
+                        && !goesOnFrom(reached))
                 .ifPresent(reached -> require(reached.slotId()));
     }
 
@@ -188,7 +190,7 @@ final class LogCheck {
         lost = missed;
         // A notice would make the folders of a log that has been moved away, which would be in the way of its return.
         tryTo("leave a notice", () -> {
-            if (!log.notices().list().contains(missed) && !log.isGone()) {
+            if (!log.notices().list().contains(missed) && !log.listing().isGone()) {
                 log.notices().leave(missed);
             }
         });

@@ -153,7 +153,7 @@ final class TableFinder {
         TableLog table = TableLog.open(root, Binding.of(catalog, record), resources);
         SummaryKey key = new SummaryKey(this, record.placement());
         Summary known = resources.cache().peek(key);
-        if (known != null && table.log().list(known.slot, 2).equals(List.of(known.slot))) {
+        if (known != null && table.log().listing().list(known.slot, 2).equals(List.of(known.slot))) {
             return known;
         }
         try (Allowance.Share unused = tables.awaitRoomToLoad()) {

@@ -62,7 +62,8 @@ class RemoteProbeTest {
                     () -> cluster.store.delete(cluster.objects(cluster.slotName(known + 2))));
             List<Long> read = new ArrayList<>();
 
-            Refusals.assertRefused(ErrorCode.CORRUPT, () -> log.readToEnd(known + 1, slot -> read.add(slot.number())))
+            Refusals.assertRefused(ErrorCode.CORRUPT, () -> log.listing()
+                            .readToEnd(known + 1, slot -> read.add(slot.number())))
                     .hasMessageContaining(cluster.slotName(known + 2));
 
             assertThat(read).containsExactly(known + 1);

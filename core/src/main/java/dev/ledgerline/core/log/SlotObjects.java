@@ -1,0 +1,119 @@
+package dev.ledgerline.core.log;
+
+import dev.ledgerline.core.cache.RecentObjects;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Span;
+import dev.ledgerline.core.store.Store;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and decodes a log's slots by their names, and keeps recent ones in memory and on the local disk. Thread-safe. */
+final class SlotObjects {
+    private static final int CHECKED_BYTES = 16 << 10;
+
+    private final Store store;
+    private final @Nullable RecentObjects copies;
+    private final Resources resources;
+    private final Terms terms;
+    private final Strays strays;
+    private final Silence silence;
+
+    private record CacheKey(SlotObjects log, SlotName name) {}
+
+    SlotObjects(Storage storage, Terms terms, Strays strays, Silence silence) {
+        this.store = storage.store();
+        this.copies = storage.recent();
+        this.resources = storage.resources();
+        this.terms = terms;
+        this.strays = strays;
+        this.silence = silence;
+    }
+
+    @Nullable
+    Slot cached(SlotName name) {
+        return resources.cache().peek(new CacheKey(this, name));
+    }
+
+    boolean hasCopy(SlotName name) {
+        return copies != null && copies.has(new CacheKey(this, name));
+    }
+
+    @Nullable
+    Slot readCopy(SlotName name) {
+        byte[] bytes = copies == null ? null : copies.get(new CacheKey(this, name));
+        return bytes == null ? null : decode(name, bytes);
+    }
+
+    @Nullable
+    Slot read(SlotName name, boolean keep) {
+        Slot cached = cached(name);
+        return cached == null ? fetch(name, keep) : cached;
+    }
+
+    @Nullable
+    Slot fetch(SlotName name, boolean keep) {
+        byte[] bytes;
+        try {
+            bytes = silence.watch(() -> Optional.ofNullable(store.read(name.objectName())))
+                    .orElse(null);
+        } catch (CorruptException e) {
+            // The store has answered, however long the rest takes.
+            silence.end();
+            return requireNumber(name, Envelope.SLOT.readOversized(store, name.objectName(), Slot.class, e));
+        }
+        return bytes == null ? null : keep ? open(name, bytes) : decode(name, bytes);
+    }
+
+    Slot open(SlotName name, byte[] bytes) {
+        return remember(name, decode(name, bytes), bytes);
+    }
+
+    Slot decode(SlotName name, byte[] bytes) {
+        Slot slot = requireNumber(name, Envelope.SLOT.open(name.objectName(), bytes, Slot.class));
+        return strays.include(bytes) ? slot.asStray() : slot;
+    }
+
+    boolean hasStamp(String name, Slot.Stamp stamp) {
+        if (!store.isRemote()) {
+            // A ranged read could go through a handle to a file that has been deleted.
+            try {
+                byte[] bytes = store.read(name);
+                return bytes != null && Envelope.SLOT.isIntact(bytes) && stamp.equals(Slot.stampIn(bytes));
+            } catch (CorruptException oversized) {
+                store.distrust(name);
+            }
+        }
+        byte[] start = new byte[CHECKED_BYTES];
+        long size = store.stream(
+                name,
+                new Span(0, start.length),
+                (offset, piece, length, whole) -> System.arraycopy(piece, 0, start, (int) offset, length));
+        return (size > start.length || Envelope.SLOT.isIntact(Arrays.copyOf(start, (int) size)))
+                && stamp.equals(Slot.stampIn(start));
+    }
+
+    private Slot requireNumber(SlotName name, Slot slot) {
+        if (slot.number() != terms.numberOf(name)) {
+            throw new CorruptException(name.objectName(), "it holds slot " + slot.number());
+        }
+        return slot;
+    }
+
+    Slot remember(SlotName name, Slot slot, byte[] bytes) {
+        CacheKey key = new CacheKey(this, name);
+        // Decoded, and with its inline runs opened, a slot takes several times its stored size.
+        resources.cache().put(key, slot, 2048 + 3L * bytes.length + DefinitionSize.in(slot) + EpochsSize.in(slot));
+        if (copies != null) {
+            copies.offer(key, bytes);
+        }
+        return slot;
+    }
+
+    void forget(SlotName name) {
+        resources.cache().remove(new CacheKey(this, name));
+    }
+}
