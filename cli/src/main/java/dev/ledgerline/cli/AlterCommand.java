@@ -41,6 +41,9 @@ final class AlterCommand extends TableCommand {
     private IndexOptions indexes = new IndexOptions();
 
     @Mixin
+    private PackingOptions packing = new PackingOptions();
+
+    @Mixin
     private KeyOption key = new KeyOption();
 
     @Mixin
@@ -51,13 +54,15 @@ final class AlterCommand extends TableCommand {
         Map<String, @Nullable String> changes = new LinkedHashMap<>();
         unset.forEach(name -> changes.put(name, null));
         changes.putAll(properties);
+        changes.putAll(packing.properties());
 
         List<Field> added =
                 columns.stream().flatMap(text -> Columns.parse(text).stream()).toList();
         TableChange change = new TableChange(added, retention, changes, indexes.indexColumns(), indexes.keyColumns());
         if (change.changesNothing()) {
             throw LedgerlineException.badRequest(
-                    "Say what to change, with --add-column, --retention, --property, --index-columns or --key-columns.");
+                    "Say what to change, with --add-column, --retention, --property, --index-columns, --key-columns,"
+                            + " --upkeep, --cluster-by or --target-size.");
         }
         output.printVersion("Altered " + table.name() + " in", table.alter(change, key.value()));
     }

@@ -62,6 +62,9 @@ final class CreateCommand implements Callable<Integer> {
     private IndexOptions indexes = new IndexOptions();
 
     @Mixin
+    private PackingOptions packing = new PackingOptions();
+
+    @Mixin
     private OutputOption output = new OutputOption();
 
     @Override
@@ -83,7 +86,9 @@ final class CreateCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(retention, base.retention()),
                 base.keyRetention(),
                 base.root(),
-                base.withProperties(properties).properties(),
+                base.withProperties(properties)
+                        .withProperties(packing.properties())
+                        .properties(),
                 base.fieldIds(),
                 Objects.requireNonNullElse(indexes.indexColumns(), base.indexColumns()),
                 Objects.requireNonNullElse(indexes.keyColumns(), base.keyColumns()));

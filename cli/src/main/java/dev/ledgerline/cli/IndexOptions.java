@@ -29,7 +29,7 @@ final class IndexOptions {
         return names(keyColumns);
     }
 
-    private static @Nullable List<String> names(@Nullable List<String> arguments) {
+    static @Nullable List<String> names(@Nullable List<String> arguments) {
         if (arguments == null) {
             return null;
         }

@@ -47,6 +47,7 @@ class ArchitectureTest {
             "checkpoint",
             "compaction",
             "fill",
+            "pack",
             "cleanup",
             "commit",
             "merge",

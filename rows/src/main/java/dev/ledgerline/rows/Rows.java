@@ -55,4 +55,9 @@ public final class Rows {
     public OptimizeReport optimize(String table, @Nullable String where, long targetBytes, @Nullable String author) {
         return Optimize.run(client.table(table), where, targetBytes, author);
     }
+
+    /** The same with the table's own target size. */
+    public OptimizeReport optimize(String table, @Nullable String where, @Nullable String author) {
+        return Optimize.run(client.table(table), where, null, author);
+    }
 }

@@ -42,12 +42,13 @@ public final class Pins {
     }
 
     /** Pins the newest version, unless this id has a pin. Returns the pin's version. */
-    public long pin(String tableId, String id) {
+    public long pin(String tableId, String id, boolean holdsFiles) {
         return versionAfter(tableId, id, draft -> {
             if (draft.upkeep().pins().size() >= MAX_PINS) {
-                throw LedgerlineException.busy("The table has " + MAX_PINS + " pins. Wait for a backup to end.");
+                throw LedgerlineException.busy(
+                        "The table has " + MAX_PINS + " pins and holds. Wait for a backup or a statement to end.");
             }
-            return List.of(new Entry.Pinned(id, draft.version()));
+            return List.of(new Entry.Pinned(id, draft.version(), holdsFiles));
         });
     }
 

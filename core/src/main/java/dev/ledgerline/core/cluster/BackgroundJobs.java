@@ -6,6 +6,7 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.fill.KeyFiller;
 import dev.ledgerline.core.indexing.IndexUpkeep;
 import dev.ledgerline.core.job.JobBoard;
+import dev.ledgerline.core.pack.Packer;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
 import java.util.function.LongSupplier;
@@ -18,6 +19,7 @@ public record BackgroundJobs(
         Compactor compactor,
         Cleaner cleaner,
         KeyFiller keyFiller,
+        Packer packer,
         SharedJob<Long> fullCheckpoint) {
     public static BackgroundJobs of(TableLog table, Planner planner, LongSupplier maxTailBytes) {
         JobBoard board = new JobBoard(table.storage());
@@ -31,6 +33,7 @@ public record BackgroundJobs(
                 compactor,
                 new Cleaner(table),
                 new KeyFiller(table, board),
+                new Packer(table, board),
                 new SharedJob<>(table.storage().platform(), () -> compactor.rewriteAll(checkpointer)));
     }
 }

@@ -16,6 +16,7 @@ import dev.ledgerline.core.job.Grant;
 import dev.ledgerline.core.job.JobBoard;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.MergeTracker;
+import dev.ledgerline.core.pack.Packer;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Pending;
@@ -126,6 +127,18 @@ public final class Leader {
 
     public KeyFiller keyFiller() {
         return jobs.keyFiller();
+    }
+
+    public Packer packer() {
+        return jobs.packer();
+    }
+
+    /** Returns the version that is held, or {@link Request#NOTHING} during packing's turn. */
+    long hold(String tableId, String id) {
+        TableState state = table.head().peek();
+        return state.pin(id).isPresent() || packer().turn().admitsHold(state)
+                ? pins.pin(tableId, id, true)
+                : Request.NOTHING;
     }
 
     public Cleaner cleaner() {

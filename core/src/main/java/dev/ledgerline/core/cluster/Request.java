@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.Position;
+import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.commit.CommitRequest;
@@ -32,9 +33,10 @@ public sealed interface Request {
             @Nullable RunRef run,
             boolean skipped,
             @Nullable Grant grant,
-            @Nullable KeyProgress progress) {
+            @Nullable KeyProgress progress,
+            @Nullable UpkeepStatus upkeep) {
         public Answer(long number, @Nullable RunId job, @Nullable RunRef run, boolean skipped) {
-            this(number, job, run, skipped, null, null);
+            this(number, job, run, skipped, null, null, null);
         }
 
         static Answer of(long number) {
@@ -175,7 +177,7 @@ public sealed interface Request {
     record TakeLease() implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return new Answer(0, null, null, false, leader.lease().orElse(null), null);
+            return new Answer(0, null, null, false, leader.lease().orElse(null), null, null);
         }
     }
 
@@ -200,7 +202,7 @@ public sealed interface Request {
     record TellKeyProgress() implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return new Answer(0, null, null, false, null, leader.keyFiller().progress());
+            return new Answer(0, null, null, false, null, leader.keyFiller().progress(), null);
         }
     }
 
@@ -256,7 +258,38 @@ public sealed interface Request {
     record Pin(String tableId, String id) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return Answer.of(leader.pins().pin(tableId, id));
+            return Answer.of(leader.pins().pin(tableId, id, false));
+        }
+    }
+
+    /** Answered with the hold's version, or with {@link #NOTHING} during packing's turn. */
+    record Hold(String tableId, String id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.hold(tableId, id));
+        }
+    }
+
+    /** Answered with {@link #NOTHING} if it is the writers' turn. */
+    record TakeTurn(String id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.packer().turn().take(id) ? 0 : NOTHING);
+        }
+    }
+
+    record EndTurn(String id) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.packer().turn().end(id);
+            return Answer.of(NOTHING);
+        }
+    }
+
+    record TellUpkeep() implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return new Answer(0, null, null, false, null, null, leader.packer().status());
         }
     }
 

@@ -51,7 +51,10 @@ public final class WorkerLeases {
                 || (state.exists()
                         && !state.sequencerAddress().isEmpty()
                         && (state.files().liveFiles() > Compactor.LARGE_ROWS
-                                || !state.definition().keyColumns().isEmpty()));
+                                || !state.definition().keyColumns().isEmpty()))
+                || (state.exists()
+                        && state.definition().hasAutomaticUpkeep()
+                        && state.files().liveFiles() > 1);
     }
 
     /** Such a table gets a sequencer if it has none, as after an import. */

@@ -154,6 +154,25 @@ public record CommitRequest(
         }
     }
 
+    /** Refuses a packer's request if a writer that it does not know of may be using its files. */
+    void requireUndisturbing(TableState draft) {
+        List<String> known = options.besideMerges();
+        if (known == null) {
+            return;
+        }
+        boolean isHeld = !draft.upkeep().holds().isEmpty();
+        if (isHeld
+                || !draft.merges().stream()
+                        .allMatch(merge -> known.contains(merge.id().toString()))) {
+            throw LedgerlineException.conflict(
+                    (isHeld
+                                    ? "A writer holds the table's files."
+                                    : "Another merge has opened, which may have planned these files.")
+                            + " Nothing was written.",
+                    draft.version());
+        }
+    }
+
     /** What the history calls it. */
     String operation() {
         if (options.operation() != null) {

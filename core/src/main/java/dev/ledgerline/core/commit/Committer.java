@@ -306,6 +306,8 @@ public final class Committer {
             }
             change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
+            request.requireUndisturbing(draft);
+            request.requireUndisturbing(draft);
             if (options.app() != null
                     && draft.epochs().size() >= MAX_APPS
                     && !draft.epochs().containsKey(options.app())) {
@@ -364,11 +366,18 @@ public final class Committer {
                 return null;
             }
             TableDefinition wider = draft.definition();
+
+            if (!how.addColumns().isEmpty()) {
+                wider = wider.gaining(how.addColumns(), draft.id());
+            }
+            // These may name a new column.
+
+            if (!how.addColumns().isEmpty()) {}
+            // These may name a new column.
             if (!how.properties().isEmpty()) {
                 wider = wider.withProperties(how.properties());
             }
             if (!how.addColumns().isEmpty()) {
-                wider = wider.gaining(how.addColumns(), draft.id());
                 requireCreatable(wider);
             }
             if (how.indexColumns() != null) {

@@ -60,7 +60,8 @@ final class LastingRefusal {
                 options.app(),
                 options.fingerprint() == null ? options.epoch() : options.epoch() + " " + options.fingerprint(),
                 options.refuseRemoved()));
-        return KeySearch.hash("refused:" + new String(meaning, StandardCharsets.UTF_8));
+        return KeySearch.hash("refused:" + new String(meaning, StandardCharsets.UTF_8)
+                + Objects.toString(options.besideMerges(), ""));
     }
 
     /** Null unless the request has been refused by {@code state}. */

@@ -259,9 +259,16 @@ public sealed interface Entry {
     record TombstonesForgotten(
             @Tag("x") List<RunId> tombstones, @Tag("p") ForgottenPaths paths) implements Entry {}
 
-    /** Cleanup and vacuum leave {@code version} and all later ones alone, until this is {@link Unpinned}. */
+    /**
+     * Cleanup and vacuum leave {@code version} and all later ones alone, until this is {@link Unpinned}.
+     *
+     * @param holdsFiles whether it is a hold, to which packing yields too
+     */
     @Tag("pin")
-    record Pinned(@Tag("i") String id, @Tag("v") long version) implements Entry {}
+    record Pinned(
+            @Tag("i") String id,
+            @Tag("v") long version,
+            @Tag("h") boolean holdsFiles) implements Entry {}
 
     @Tag("unpin")
     record Unpinned(@Tag("i") String id) implements Entry {}

@@ -39,6 +39,14 @@ public record Upkeep(
         adopted = Objects.requireNonNullElse(adopted, List.of());
     }
 
+    /** The ids of the pins that are holds. */
+    public List<String> holds() {
+        return pins.stream()
+                .filter(Entry.Pinned::holdsFiles)
+                .map(Entry.Pinned::id)
+                .toList();
+    }
+
     public boolean hasDiverged() {
         return divergedSlot != null;
     }

@@ -17,6 +17,7 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.NoRoomException;
+import dev.ledgerline.core.pack.Census;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.replay.History;
@@ -33,7 +34,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -241,6 +244,21 @@ public final class Ledger implements AutoCloseable {
                 .filter(table -> table.log().head().peek().exists())
                 .map(table -> table.maintenance().status())
                 .toList();
+    }
+
+    /** The last count of each table that this process sequences. Reads nothing, and has stale ones renewed. */
+    public Map<String, Census.Totals> sizes() {
+        Map<String, Census.Totals> sizes = new HashMap<>();
+        for (OpenTable table : tables.all()) {
+            TableState state = table.log().head().peek();
+            Census.Totals totals = state.exists() && table.log().head().leads(state)
+                    ? table.packer().census().peek()
+                    : null;
+            if (totals != null) {
+                sizes.put(table.name(), totals);
+            }
+        }
+        return sizes;
     }
 
     /** False while the store does not answer this process at all, so that clients should ask another. Reads nothing. */

@@ -63,6 +63,8 @@ public final class Maintenance implements AutoCloseable {
                         Duration.ofMillis(100),
                         maintenance -> maintenance.warm(RunKeeper.Kind.RESULTS)),
                 whileDue("fill-keys", 1, Duration.ofMillis(100), TableMaintenance::fillKeys),
+                whileDue("pack", 2, Duration.ofMillis(250), TableMaintenance::pack),
+                every("vacuum", 2, Duration.ofSeconds(1), TableMaintenance::vacuum),
                 whileDue("index", 1, Duration.ofMillis(250), TableMaintenance::index),
                 every("index-use", 1, Duration.ofMillis(250), TableMaintenance::reportIndexUse),
                 kind("follow", 8, FOLLOW_EVERY, this::follow),

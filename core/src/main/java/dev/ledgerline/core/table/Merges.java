@@ -75,9 +75,31 @@ public final class Merges {
         if (earlier == null) {
             earlier = FormerMerges.findCommitted(table, state, attempt);
         }
+        String hold = Entry.MergeOpened.keyOf(attempt);
         if (earlier != null) {
+            state.pin(hold).ifPresent(left -> release(state, hold));
             return get(earlier.toString());
+        } else if (!state.definition().hasAutomaticUpkeep()) {
+            return openAt(state, request, key, attempt);
         }
+        // Packing yields to an open merge, and must not come between its plan and its opening either.
+        new TablePins(table, router).hold(hold);
+        try {
+            return openAt(table.current(), request, key, attempt);
+        } finally {
+            release(state, hold);
+        }
+    }
+
+    private void release(TableState state, String hold) {
+        try {
+            router.send(new Request.ReleasePin(state.id(), hold));
+        } catch (LedgerlineException e) {
+            // It lapses by itself, and the merge's outcome stands.
+        }
+    }
+
+    private MergeInfo openAt(TableState state, MergeRequest request, String key, RunId attempt) {
         Planned planned = plan(state, request);
         RunId id = new RunId(planned.oldestSlot(), attempt.high(), attempt.low());
         MergePlan plan = new MergeObjects(storage, id).writePlan(planned.plan());

@@ -17,6 +17,7 @@ import dev.ledgerline.core.indexing.IndexProgress;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.pack.Packer;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.IndexReporter;
 import dev.ledgerline.core.prefetch.RunKeeper;
@@ -51,6 +52,7 @@ final class OpenTable {
     private final EarlyLookup earlyLookup;
     private final TableMaintenance maintenance;
     private final WorkerLeases leases;
+    private final Packer packer;
     private final SharedJob<VerifyReport> verification;
     private volatile @Nullable Measured measured;
 
@@ -72,6 +74,7 @@ final class OpenTable {
         this.root = root;
         this.recovery = new Recovery(table);
         BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
+        this.packer = jobs.packer();
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
         this.router = new Router(table, peers, proof, currentLeader, recovery);
@@ -112,6 +115,10 @@ final class OpenTable {
         return router;
     }
 
+    Packer packer() {
+        return packer;
+    }
+
     Feed feed() {
         return feed;
     }
@@ -148,6 +155,7 @@ final class OpenTable {
         return FIXED_BYTES
                 + known.bytes
                 + StateSize.ofChangingParts(state)
+                + packer.census().retainedBytes()
                 + (leader == null ? 0 : leader.merges().retainedBytes());
     }
 

@@ -11,6 +11,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -148,6 +149,15 @@ public final class Table {
             Request question = new Request.TellKeyProgress();
             Request.Answer answer = on.table.head().leads(head) ? router.ask(question) : router.tryAsk(head, question);
             return new KeylessRows(on.table.storage()).progress(head, answer == null ? null : answer.progress());
+        });
+    }
+
+    /** From the sequencer if that answers, since it keeps count. */
+    public UpkeepStatus upkeep() {
+        return withHead((on, head) -> {
+            Request.Answer answer =
+                    on.table.head().leads(head) ? null : on.shared.router().tryAsk(head, new Request.TellUpkeep());
+            return answer == null ? on.shared.packer().status() : Objects.requireNonNull(answer.upkeep());
         });
     }
 

@@ -12,6 +12,7 @@ import dev.ledgerline.core.cluster.SequencerWatch;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.prefetch.IndexReporter;
 import dev.ledgerline.core.prefetch.RunKeeper;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
@@ -19,6 +20,8 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.vacuum.Vacuum;
+import dev.ledgerline.core.vacuum.VacuumSchedule;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -103,6 +106,28 @@ final class TableMaintenance {
     /** Returns whether there was work. */
     boolean index() {
         return ifLeading("indexing", leader -> leader.indexing().runDue());
+    }
+
+    /** Returns whether there was work. */
+    boolean pack() {
+        return ifLeading("packing", leader -> IoClass.UPKEEP.call(leader.packer()::runDue));
+    }
+
+    void vacuum() {
+        TableState state = table.head().peek();
+        if (VacuumSchedule.dueMillis(state).orElse(Long.MAX_VALUE) <= table.nowMillis()) {
+            ifLeading("vacuum", leader -> {
+                Vacuum vacuum = new Vacuum(table, table.dataFiles(), Ballast.forFreeing(root), router, recovery);
+                try {
+                    return IoClass.UPKEEP
+                                    .call(() -> vacuum.run(false, path -> {}))
+                                    .files()
+                            > 0;
+                } finally {
+                    rest("vacuum", VacuumSchedule.rest(state.definition()));
+                }
+            });
+        }
     }
 
     void reportIndexUse() {

@@ -5,7 +5,6 @@ import static dev.ledgerline.command.Counts.count;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.command.ByteSize;
 import dev.ledgerline.rows.Rows;
-import dev.ledgerline.rows.rewrite.Optimize;
 import dev.ledgerline.rows.rewrite.OptimizeReport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,12 +19,15 @@ final class OptimizeCommand extends RowsCommand {
             names = "--target-size",
             paramLabel = "SIZE",
             converter = ByteSize.class,
-            description = "How many bytes of small files go into one (128MiB). Files under half of it are small.")
-    private long targetBytes = Optimize.DEFAULT_TARGET_BYTES;
+            description =
+                    "How many bytes of small files go into one (the table's, or 128MiB). Files under half of it are small.")
+    private @Nullable Long targetBytes;
 
     @Override
     String run(Rows rows, String table, @Nullable String author) {
-        OptimizeReport report = rows.optimize(table, where, targetBytes, author);
+        OptimizeReport report = targetBytes == null
+                ? rows.optimize(table, where, author)
+                : rows.optimize(table, where, targetBytes, author);
         if (report.packedFiles() == 0 && report.contestedFiles() > 0) {
             throw LedgerlineException.conflict(
                     "Packed nothing, because other work was using " + count(report.contestedFiles(), "small file")

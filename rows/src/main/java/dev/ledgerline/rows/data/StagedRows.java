@@ -32,7 +32,11 @@ public final class StagedRows {
     /** Files that can go into one new file, and the engine's table of their rows. */
     private record Part(ExtraFields extras, String rows) {}
 
-    /** @param fileBytes how many bytes of the old files go into a new one */
+    /**
+     * Reads the rows into the engine.
+     *
+     * @param fileBytes how many bytes of the old files go into a new one
+     */
     public StagedRows(Engine engine, TableDefinition table, List<LocalFile> local, long fileBytes) {
         this.engine = engine;
         this.fileBytes = fileBytes;

@@ -72,7 +72,11 @@ public final class Engine implements AutoCloseable {
         return open(memory, Integer.MAX_VALUE);
     }
 
-    /** @param memory DuckDB's limit, such as {@code 2GiB}, or null for its default */
+    /**
+     * One that leaves part of the machine to others.
+     *
+     * @param memory DuckDB's limit, such as {@code 2GiB}, or null for its default
+     */
     public static Engine open(@Nullable String memory, int mostThreads) {
         Scratch scratch = new Scratch();
         Properties settings = new Properties();

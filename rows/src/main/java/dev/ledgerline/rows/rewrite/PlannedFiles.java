@@ -8,6 +8,7 @@ import dev.ledgerline.client.TableClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -24,11 +25,29 @@ final class PlannedFiles {
 
     /** The files that no merge which is open at this moment has planned. */
     List<DataFile> without(List<DataFile> files) {
+        refresh();
+        return without(files, merge -> true);
+    }
+
+    /** Looks which merges are open at this moment. */
+    void refresh() {
         List<MergeInfo> open = table.merges();
         byMerge.keySet().retainAll(open.stream().map(MergeInfo::id).toList());
         open.forEach(merge -> byMerge.computeIfAbsent(merge.id(), id -> hashesOf(merge)));
+    }
+
+    List<String> merges() {
+        return List.copyOf(byMerge.keySet());
+    }
+
+    /** The files that no merge whose id {@code counts} has planned, as of the last look. */
+    List<DataFile> without(List<DataFile> files, Predicate<String> counts) {
+        List<RoaringBitmap> plans = byMerge.entrySet().stream()
+                .filter(merge -> counts.test(merge.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
         return files.stream()
-                .filter(file -> byMerge.values().stream()
+                .filter(file -> plans.stream()
                         .noneMatch(planned -> planned.contains(file.path().hashCode())))
                 .toList();
     }

@@ -26,9 +26,10 @@ final class SmallFiles {
     private static final TypeReference<Map<String, @Nullable String>> PARTITION = new TypeReference<>() {};
 
     private final long targetBytes;
+    private final long fullBinBytes;
     private final Consumer<List<DataFile>> packer;
 
-    /** Files of one partition, which will become one. */
+    /** Files of one partition, which are packed together. */
     private final List<DataFile> bin = new ArrayList<>();
 
     private final List<DataFile> batch = new ArrayList<>();
@@ -37,8 +38,9 @@ final class SmallFiles {
     private long binBytes;
     private long batchBytes;
 
-    private SmallFiles(long targetBytes, Consumer<List<DataFile>> packer) {
+    private SmallFiles(long targetBytes, long fullBinBytes, Consumer<List<DataFile>> packer) {
         this.targetBytes = targetBytes;
+        this.fullBinBytes = fullBinBytes;
         this.packer = packer;
     }
 
@@ -51,6 +53,7 @@ final class SmallFiles {
             Plan plan,
             long version,
             long targetBytes,
+            long fullBinBytes,
             Consumer<List<DataFile>> packer) {
         String files = engine.fill("part VARCHAR, arrived BIGINT, path VARCHAR, size BIGINT, root VARCHAR", rows -> {
             for (DataFile file : plan) {
@@ -66,7 +69,7 @@ final class SmallFiles {
             }
         });
         Arrivals.fillIn(engine, files, table, version);
-        SmallFiles bins = new SmallFiles(targetBytes, packer);
+        SmallFiles bins = new SmallFiles(targetBytes, fullBinBytes, packer);
         String sorted = engine.keep("FROM " + files + " ORDER BY part, arrived, version, path");
         if (!engine.tryStream("FROM " + sorted, bins::addAll)) {
             engine.read("FROM " + sorted, bins::addAll);
@@ -89,7 +92,7 @@ final class SmallFiles {
         bin.add(new DataFile(
                 row.getString(3), row.getLong(4), row.getLong(2), partition, null, true, row.getString(5)));
         binBytes += row.getLong(4);
-        if (binBytes >= targetBytes || bin.size() == MAX_BATCH_FILES) {
+        if (binBytes >= fullBinBytes || bin.size() == MAX_BATCH_FILES) {
             closeBin(true);
         }
     }
@@ -108,7 +111,7 @@ final class SmallFiles {
         }
     }
 
-    private static Map<String, @Nullable String> parse(String partition) {
+    static Map<String, @Nullable String> parse(String partition) {
         try {
             return Json.mapper().readValue(partition, PARTITION);
         } catch (JsonProcessingException e) {

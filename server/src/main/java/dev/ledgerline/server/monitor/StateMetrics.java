@@ -28,7 +28,7 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
 
     @Override
     public MetricSnapshots collect() {
-        return new MetricSnapshots(Stream.of(memory(), disk(), store(), lanes(), tables())
+        return new MetricSnapshots(Stream.of(memory(), disk(), store(), lanes(), tables(), sizes())
                 .flatMap(List::stream)
                 .toList());
     }
@@ -115,6 +115,21 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                         "maintenance_failures",
                         "Failed checkpoints, compactions and cleanups.",
                         tables.each(TableStatus::maintenanceFailures)));
+    }
+
+    private List<MetricSnapshot> sizes() {
+        var tables = new Rows<>("table", ledger.sizes().entrySet(), Map.Entry::getKey);
+        return List.of(
+                gauge("table_bytes", "The size of the live files.", tables.each(table -> table.getValue()
+                        .bytes())),
+                gauge(
+                        "table_small_files",
+                        "Live files under half of the target size.",
+                        tables.each(table -> table.getValue().smallFiles())),
+                gauge(
+                        "table_backlog_files",
+                        "Small files that automatic upkeep is due to pack.",
+                        tables.each(table -> table.getValue().backlogFiles())));
     }
 
     private record Rows<T>(String label, Collection<T> items, Function<T, String> name) {

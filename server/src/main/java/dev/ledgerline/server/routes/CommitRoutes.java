@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits and restores. */
 record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
-            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&storedAfter";
+            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter";
 
     record RestoreRequest(@Nullable Long version) {}
 
@@ -106,7 +106,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalText("fingerprint"),
                 query.flag("refuseRemoved"),
                 Tables.storedAfter(exchange),
-                null);
+                query.optionalNames("besideMerges"));
     }
 
     static @Nullable String keyOf(Exchange exchange) {

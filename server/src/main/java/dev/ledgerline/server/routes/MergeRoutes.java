@@ -42,7 +42,10 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         exchange.runWithJson(
                 lanes.heavy(),
                 MergeRequest.class,
-                request -> exchange.sendJson(201, merges(exchange).open(request, CommitRoutes.keyOf(exchange))));
+                request -> PackingRoutes.afterTurn(
+                        exchange,
+                        lanes.heavy(),
+                        () -> exchange.sendJson(201, merges(exchange).open(request, CommitRoutes.keyOf(exchange)))));
     }
 
     private void list(Exchange exchange) {

@@ -1,0 +1,129 @@
+package dev.ledgerline.core.pack;
+
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.snapshot.LiveRun;
+import dev.ledgerline.core.snapshot.Storage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Chooses the files of one job, and reads only the stretches of runs that hold its partitions. Not thread-safe. */
+final class Picker {
+    /** A few seconds of a worker's time, so that a backlog is shared and little is lost with a worker. */
+    static final int JOB_FILES = 4096;
+
+    private static final int JOB_PARTITIONS = 64;
+
+    private final Storage storage;
+    private final Census.Count count;
+    private final PackingPolicy policy;
+    private final Predicate<String> isFree;
+    private final List<PackJob.SmallFile> chosen = new ArrayList<>();
+    private boolean isWholeGroup;
+    private boolean isFull;
+
+    /** @param isFree whether a path is neither in another job nor resting */
+    Picker(Storage storage, Census.Count count, Predicate<String> isFree) {
+        this.storage = storage;
+        this.count = count;
+        this.policy = count.policy();
+        this.isFree = isFree;
+    }
+
+    /** Goes round the due partitions from the one after {@code last}, so that none starves. Returns where it stopped. */
+    String pickAfter(String last) {
+        List<String> partitions = new ArrayList<>(count.due().keySet());
+        partitions.sort(Comparator.comparing(values -> values.compareTo(last) <= 0));
+        String reached = last;
+        int taken = 0;
+        for (String partition : partitions) {
+            List<PackJob.SmallFile> files = dueIn(partition);
+            boolean isWhole = bytesOf(files) >= policy.groupBytes();
+            if (!chosen.isEmpty() && (isWhole || chosen.size() + files.size() > JOB_FILES)) {
+                isFull = true;
+                break;
+            }
+            chosen.addAll(files);
+            reached = partition;
+            taken += files.isEmpty() ? 0 : 1;
+            isWholeGroup = isWhole;
+            isFull = chosen.size() == JOB_FILES || bytesOf(chosen) >= policy.groupBytes() || taken == JOB_PARTITIONS;
+            if (isFull) {
+                break;
+            }
+        }
+        return reached;
+    }
+
+    List<PackJob.SmallFile> files() {
+        return chosen;
+    }
+
+    long fileBytes() {
+        return policy.fileBytes(isWholeGroup);
+    }
+
+    /** Whether waiting would make the job no larger. */
+    boolean isFull() {
+        return isFull;
+    }
+
+    /** The census also counts files that are not free, so the policy is asked again about those that are. */
+    private List<PackJob.SmallFile> dueIn(String partition) {
+        int tier = policy.firstDueTier(Objects.requireNonNull(count.due().get(partition)));
+        while (tier < PackingPolicy.TIERS) {
+            Tiers.Sum free = new Tiers.Sum();
+            List<PackJob.SmallFile> files = oldestIn(partition, tier, free);
+            int due = policy.firstDueTier(free.total());
+            if (due <= tier) {
+                // The sort is stable, so files without a time keep the order of their runs.
+                files.sort(Comparator.comparingLong(PackJob.SmallFile::modificationTime));
+                return files;
+            }
+            tier = due;
+        }
+        return List.of();
+    }
+
+    private List<PackJob.SmallFile> oldestIn(String partition, int firstTier, Tiers.Sum sum) {
+        List<PackJob.SmallFile> files = new ArrayList<>();
+        PartitionTexts texts = new PartitionTexts();
+        long bytes = 0;
+        for (LiveRun run : count.state().files().runs()) {
+            Tiers here = count.tallies()
+                    .getOrDefault(run.id(), Tally.NONE)
+                    .partitions()
+                    .get(partition);
+            if (here == null || here.filesFrom(firstTier) == 0) {
+                continue;
+            }
+            RoaringBitmap rows = RoaringBitmap.bitmapOfRange(here.firstRow(), here.lastRow() + 1L);
+            run.dead().mask(storage).removeFrom(rows);
+            for (EntryCursor file = storage.runs().open(run.ref()).entries(rows); file.advance(); ) {
+                int tier = policy.tierOf(file.size());
+                if (policy.settings().isSmall(file.size())
+                        && tier >= firstTier
+                        && texts.of(file).equals(partition)
+                        && isFree.test(file.path())) {
+                    boolean isExternal = (file.flags() & RowBatch.EXTERNAL) != 0;
+                    files.add(new PackJob.SmallFile(
+                            file.path(), file.size(), file.modificationTime(), partition, isExternal));
+                    sum.add(tier, file.size(), file.row(), 1);
+                    bytes += file.size();
+                    if (files.size() == JOB_FILES || bytes >= policy.groupBytes()) {
+                        return files;
+                    }
+                }
+            }
+        }
+        return files;
+    }
+
+    private static long bytesOf(List<PackJob.SmallFile> files) {
+        return files.stream().mapToLong(PackJob.SmallFile::size).sum();
+    }
+}
