@@ -19,6 +19,8 @@ import dev.ledgerline.api.RecoveryInfo;
 import dev.ledgerline.api.RecoveryRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.api.SplitPlan;
+import dev.ledgerline.api.Summary;
+import dev.ledgerline.api.SummaryRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.UpkeepStatus;
@@ -187,6 +189,16 @@ public final class TableClient {
         return plan(request.at(At.version(version)).within(split), true);
     }
 
+    /** Adds up a plan on the coordinator. See {@link Summaries} for minima and maxima. */
+    public Summary summary(SummaryRequest request) {
+        VersionFloor.Check check = routes.floor().before(request.at().isNewest());
+        return transport.send(routes.read("POST", "/summary").json(request).lengthy(), reply -> {
+            Summary summary = reply.json(Summary.class);
+            check.accept(reply, summary.version());
+            return summary;
+        });
+    }
+
     /** What each level of pruning removes from a plan. */
     public JsonNode explain(PlanRequest request) {
         return transport.send(
@@ -201,6 +213,15 @@ public final class TableClient {
     /** Passes the actions of one version to {@code sink}. Returns only once all have been passed. */
     public void actions(long version, ActionSink sink) {
         transport.send(routes.read("GET", "/commits/" + version).query("end", true), ChangeFeed.ofOneCommit(sink));
+    }
+
+    /** The same for up to {@code limit} actions after the first {@code skip}. Their order is fixed, with the adds first. */
+    public void actions(long version, long skip, long limit, ActionSink sink) {
+        Request request = routes.read("GET", "/commits/" + version)
+                .query("end", true)
+                .query("skip", skip)
+                .query("limit", limit);
+        transport.send(request, ChangeFeed.ofOneCommit(sink));
     }
 
     /**

@@ -12,6 +12,8 @@ import dev.ledgerline.api.PlanEnd;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.api.SplitPlan;
+import dev.ledgerline.api.Summary;
+import dev.ledgerline.api.SummaryRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.VacuumReport;
@@ -83,6 +85,8 @@ class OpenApiTest {
                 PlanRequest.class,
                 Split.class,
                 SplitPlan.class,
+                Summary.class,
+                SummaryRequest.class,
                 TableChange.class,
                 TableDefinition.class,
                 TableInfo.class,

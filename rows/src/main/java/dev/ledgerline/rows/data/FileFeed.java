@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * read, so a scan that stops early has cost little. Thread-safe.
  */
 public final class FileFeed implements AutoCloseable {
+    public static final int WAVE_FILES = 512;
+
     private static final long MOST_BYTES = 512L << 20;
     private static final int MOST_FILES = 4096;
     private static final long FIRST_BYTES = 16L << 20;
     private static final int FIRST_FILES = 8;
     private static final long WAVE_BYTES = 32L << 20;
-    private static final int WAVE_FILES = 512;
+
     private static final int PARALLEL_TRANSFERS = 64;
 
     private final TableFolder folder;

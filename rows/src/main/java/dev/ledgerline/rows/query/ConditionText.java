@@ -30,11 +30,17 @@ final class ConditionText {
 
     private final TableDefinition table;
     private final Function<JsonNode, @Nullable String> literals;
+    private boolean hasDroppedTerms;
 
     /** @param literals spells a constant, for a coordinator or for DuckDB */
     ConditionText(TableDefinition table, Function<JsonNode, @Nullable String> literals) {
         this.literals = literals;
         this.table = table;
+    }
+
+    /** Whether all conditions so far have just the truth values of their filters. */
+    boolean wasExact() {
+        return !hasDroppedTerms;
     }
 
     String of(JsonNode filters) {
@@ -60,7 +66,8 @@ final class ConditionText {
 
     private List<String> translateEach(JsonNode expressions, boolean negated, int depth) {
         List<String> terms = new ArrayList<>();
-        expressions.forEach(expression -> terms.add(depth > MAX_DEPTH ? ALL : translate(expression, negated, depth)));
+        expressions.forEach(
+                expression -> terms.add(depth > MAX_DEPTH ? dropped() : translate(expression, negated, depth)));
         return terms;
     }
 
@@ -75,7 +82,12 @@ final class ConditionText {
             return kind.equals("CONJUNCTION_AND") == negated ? any(terms) : all(terms);
         }
         String term = term(kind, expression, children);
-        return term == null ? ALL : negated ? "NOT (" + term + ")" : term;
+        return term == null ? dropped() : negated ? "NOT (" + term + ")" : term;
+    }
+
+    private String dropped() {
+        hasDroppedTerms = true;
+        return ALL;
     }
 
     /** A condition with exactly the expression's truth value, unknown included; null if there is none. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +34,20 @@ public final class Pushdown {
     private static final String PASSES = "'expression_rewriter', 'filter_pullup', 'filter_pushdown', 'deliminator',"
             + " 'cte_filter_pusher', 'cte_inlining', 'outer_join_simplification', 'empty_result_pullup'";
 
+    private static final Set<String> NEED_ALL_ROWS =
+            Set.of("LOGICAL_AGGREGATE_AND_GROUP_BY", "LOGICAL_ORDER_BY", "LOGICAL_DISTINCT", "LOGICAL_WINDOW");
+
     private final Map<String, StandIn> standIns = new HashMap<>();
 
     private record StandIn(String view, TableDefinition table, List<Scan> scans) {}
 
-    /** @param filters those that came to rest on it */
-    private record Scan(JsonNode filters) {}
+    /**
+     * One scan of a table in the plan.
+     *
+     * @param filters those that came to rest on it
+     * @param consumer the step that takes the rows which pass them
+     */
+    record Scan(JsonNode filters, JsonNode consumer, boolean mayStopEarly) {}
 
     private Pushdown() {}
 
@@ -57,10 +66,10 @@ public final class Pushdown {
         engine.execute("SET disabled_optimizers = " + Sql.text(others));
         Optional<JsonNode> plan = Introspection.plan(engine, sql);
         engine.execute("SET disabled_optimizers = ''");
-        plan.ifPresent(pushdown::visit);
+        plan.ifPresent(root -> pushdown.visit(root, MissingNode.getInstance(), false));
         Map<String, TableUse> uses = new HashMap<>();
         for (StandIn standIn : pushdown.standIns.values()) {
-            uses.put(standIn.view(), plan.isPresent() ? useOf(standIn) : new TableUse(ALL, ALL));
+            uses.put(standIn.view(), plan.isPresent() ? useOf(standIn) : TableUse.UNKNOWN);
             engine.execute("DROP VIEW " + Sql.name(standIn.view()));
         }
         return uses;
@@ -69,7 +78,10 @@ public final class Pushdown {
     private static TableUse useOf(StandIn standIn) {
         return new TableUse(
                 acceptedOrAll(condition(standIn, Constants::literal), standIn.table()),
-                condition(standIn, Constants::typedLiteral));
+                condition(standIn, Constants::typedLiteral),
+                standIn.scans().size() == 1,
+                standIn.scans().stream().allMatch(Scan::mayStopEarly),
+                Aggregates.of(standIn.scans(), standIn.table()));
     }
 
     private static String condition(StandIn standIn, Function<JsonNode, @Nullable String> literals) {
@@ -86,20 +98,30 @@ public final class Pushdown {
     }
 
     /** Gives every scan of a stand-in a condition. A table with no scan left cannot affect the result. */
-    private void visit(JsonNode node) {
-        StandIn scanned = standIns.get(node.at("/function_data/table").asText());
-        StandIn filtered = standIns.get(
-                node.at("/children/0/children/0/children/0/function_data/table").asText());
-        if (scanned != null) {
-            scanned.scans().add(new Scan(MissingNode.getInstance()));
-        } else if (filtered != null
-                && node.path("type").asText().equals("LOGICAL_FILTER")
-                && node.at("/children/0/type").asText().equals("LOGICAL_LIMIT")
-                && node.at("/children/0/children/0/type").asText().equals("LOGICAL_PROJECTION")) {
-            filtered.scans().add(new Scan(node.path("expressions")));
+    private void visit(JsonNode node, JsonNode parent, boolean mayStopEarly) {
+        String type = node.path("type").asText();
+        StandIn whole = viewAt(node);
+        StandIn filtered = type.equals("LOGICAL_FILTER") ? viewAt(node.at("/children/0")) : null;
+        StandIn bare = standIns.get(node.at("/function_data/table").asText());
+        JsonNode none = MissingNode.getInstance();
+        if (filtered != null) {
+            filtered.scans().add(new Scan(node.path("expressions"), parent, mayStopEarly));
+        } else if (whole != null) {
+            whole.scans().add(new Scan(none, parent, mayStopEarly));
+        } else if (bare != null) {
+            bare.scans().add(new Scan(none, none, false));
         } else {
-            node.forEach(this::visit);
+            boolean isLimited = type.equals("LOGICAL_LIMIT") || (mayStopEarly && !NEED_ALL_ROWS.contains(type));
+            node.forEach(child -> visit(child, node.isArray() ? parent : node, isLimited));
         }
+    }
+
+    private @Nullable StandIn viewAt(JsonNode node) {
+        return node.path("type").asText().equals("LOGICAL_LIMIT")
+                        && node.at("/children/0/type").asText().equals("LOGICAL_PROJECTION")
+                ? standIns.get(
+                        node.at("/children/0/children/0/function_data/table").asText())
+                : null;
     }
 
     /** A coordinator refuses a condition that is too long, or that names a column which its syntax cannot spell. */

@@ -4,6 +4,7 @@ import dev.ledgerline.api.SplitPlan;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
+import dev.ledgerline.client.Summaries;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.data.FileFeed;
 import dev.ledgerline.rows.data.FileScan;
@@ -19,10 +20,17 @@ import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Gives DuckDB the rows of one of a query's tables: from all of its files at once if they fit, and otherwise in waves. */
+/** Gives DuckDB the rows of one of a query's tables: from a summary of the log, from all of its files at once, or in waves. */
 final class TableRows implements AutoCloseable {
     /** DuckDB and this process hold the list of files that are read at once. */
     private static final int MOST_FILES_AT_ONCE = 200_000;
+
+    /** So many files, of so many bytes, take no longer than a first wave. */
+    private static final int FEW_FILES = 8;
+
+    private static final long FEW_BYTES = 16 << 20;
+    /** Fetching such a file takes longer than passing its rows through Java. */
+    private static final long SMALL_FILE_BYTES = 256 << 10;
 
     private static final int FILES_PER_SPLIT = 10_000;
     private static final int LIKELY_ROW_BYTES = 50;
@@ -47,18 +55,52 @@ final class TableRows implements AutoCloseable {
 
     /** The query behind the table's view. */
     String select() {
-        List<DataFile> files = firstFiles(MOST_FILES_AT_ONCE + 1);
-        long bytes = files.stream().mapToLong(DataFile::size).sum();
-        if (files.size() > MOST_FILES_AT_ONCE) {
-            SplitPlan all = table.splits(plan.request(), FILES_PER_SPLIT);
-            return inWaves(() -> new SplitFiles(table, plan.request(), all), bytes / files.size() * all.files());
+        return Optional.ofNullable(use.aggregates()).flatMap(this::fromLog).orElseGet(this::fromFiles);
+    }
+
+    private Optional<String> fromLog(Aggregates aggregates) {
+        List<LocalFile> fetched = new ArrayList<>();
+        return Summaries.settle(table, aggregates.request(plan.request()), extremes -> {
+                    fetched.addAll(folder.fetch(extremes, engine.scratch()));
+                    return Pushdown.acceptedOrAll(
+                            aggregates.beyond(engine, FileScan.of(engine, definition, fetched)), definition);
+                })
+                .map(summary -> {
+                    filesRead.addAndGet(fetched.size());
+                    List<DataFile> others = new ArrayList<>(Summaries.filesToRead(summary));
+                    others.removeAll(LocalFile.entries(fetched));
+                    return String.join(
+                            " UNION ALL ",
+                            CountedRows.select(engine, definition, summary.counted()),
+                            FileScan.of(engine, definition, fetched),
+                            rowsOf(others));
+                });
+    }
+
+    private String fromFiles() {
+        int mostListed = use.mayStopEarly() ? FILES_PER_SPLIT : MOST_FILES_AT_ONCE;
+        List<DataFile> files = firstFiles(mostListed + 1);
+        if (files.size() <= mostListed) {
+            return rowsOf(files);
         }
+        SplitPlan all = table.splits(plan.request(), FILES_PER_SPLIT);
+        return inWaves(() -> new SplitFiles(table, plan.request(), all), bytesOf(files) / files.size() * all.files());
+    }
+
+    /** DuckDB reads files fastest if it has them all, so waves need a reason. */
+    private String rowsOf(List<DataFile> files) {
         files.sort(FileScan.ARRIVAL);
-        long remoteBytes = files.stream()
-                .filter(folder::isRemote)
-                .mapToLong(DataFile::size)
-                .sum();
-        return remoteBytes > FileFeed.roomIn(engine.scratch()) ? inWaves(files, bytes) : atOnce(files);
+        long bytes = bytesOf(files);
+        List<DataFile> remote = files.stream().filter(folder::isRemote).toList();
+        boolean lacksRoom = bytesOf(remote) > FileFeed.roomIn(engine.scratch());
+        boolean maySpareFiles = use.mayStopEarly() && files.size() > (bytes > FEW_BYTES ? 1 : FEW_FILES);
+        boolean readsWhileFetching =
+                use.isScannedOnce() && remote.size() > FileFeed.WAVE_FILES && bytes / files.size() < SMALL_FILE_BYTES;
+        return lacksRoom || maySpareFiles || readsWhileFetching ? inWaves(files, bytes) : atOnce(files);
+    }
+
+    private static long bytesOf(List<DataFile> files) {
+        return files.stream().mapToLong(DataFile::size).sum();
     }
 
     Query.FilesRead filesRead() {
@@ -82,7 +124,7 @@ final class TableRows implements AutoCloseable {
         return FileScan.of(engine, definition, folder.fetch(files, engine.scratch()));
     }
 
-    String inWaves(Iterable<DataFile> files, long likelyBytes) {
+    private String inWaves(Iterable<DataFile> files, long likelyBytes) {
         streamed = new StreamedTable(
                 definition.schema(),
                 likelyBytes / LIKELY_ROW_BYTES,

@@ -19,6 +19,7 @@ public final class Api {
         return Stream.of(
                         new CommitRoutes(tables, receiver, lanes).routes(),
                         new PlanRoutes(tables, lanes, samples).routes(),
+                        new SummaryRoutes(tables, lanes).routes(),
                         new TableRoutes(tables, lanes).routes(),
                         new MergeRoutes(tables, receiver, lanes).routes(),
                         new HistoryRoutes(tables, watch, lanes).routes(),

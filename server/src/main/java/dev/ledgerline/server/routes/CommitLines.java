@@ -57,6 +57,8 @@ final class CommitLines implements Listing.Source {
     private @Nullable Columns columns;
     private long version;
     private int nextRow;
+    private long rowsToSkip;
+    private long rowsToSend = Long.MAX_VALUE;
     private boolean ended;
 
     private record Unsent(Run run, boolean adds) {}
@@ -79,10 +81,17 @@ final class CommitLines implements Listing.Source {
         this.framed = framed;
     }
 
-    /** @param framed whether an end line follows the actions */
-    static CommitLines actionsOf(Resources resources, Table table, long version, boolean framed) {
+    /**
+     * Up to {@code limit} of a version's actions, after the first {@code skip}.
+     *
+     * @param framed whether an end line follows the actions
+     */
+    static CommitLines actionsOf(
+            Resources resources, Table table, long version, long skip, long limit, boolean framed) {
         CommitView commit = table.commitAt(version);
         CommitLines lines = new CommitLines(resources, table, version, version, framed);
+        lines.rowsToSkip = skip;
+        lines.rowsToSend = limit;
         lines.begin(commit);
         return lines;
     }
@@ -155,7 +164,16 @@ final class CommitLines implements Listing.Source {
 
     private void writeRows(Unsent unsent) {
         Columns current = Objects.requireNonNull(columns);
-        int count = affordableRows(current, unsent.run.rows() - nextRow);
+        int skipped = (int) Math.min(rowsToSkip, unsent.run.rows() - nextRow);
+        rowsToSkip -= skipped;
+        nextRow += skipped;
+        int wanted = (int) Math.min(rowsToSend, unsent.run.rows() - nextRow);
+        if (wanted == 0) {
+            runs.removeFirst();
+            nextRow = 0;
+            return;
+        }
+        int count = affordableRows(current, wanted);
         RoaringBitmap rows = RoaringBitmap.bitmapOfRange(nextRow, (long) nextRow + count);
         if (unsent.adds) {
             current.writer.committedAdds(unsent.run, rows, out);
@@ -163,10 +181,7 @@ final class CommitLines implements Listing.Source {
             current.writer.removes(unsent.run, rows, out);
         }
         nextRow += count;
-        if (nextRow == unsent.run.rows()) {
-            runs.removeFirst();
-            nextRow = 0;
-        }
+        rowsToSend -= count;
     }
 
     private void frame(String name, Object value) {

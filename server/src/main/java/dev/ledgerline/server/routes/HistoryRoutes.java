@@ -23,7 +23,11 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
 
     List<Route> routes() {
         return List.of(
-                Route.of("readCommit", "GET /v1/tables/{table}/commits/{version}?end", Role.READ, this::readCommit),
+                Route.of(
+                        "readCommit",
+                        "GET /v1/tables/{table}/commits/{version}?end&skip&limit",
+                        Role.READ,
+                        this::readCommit),
                 Route.of("history", "GET /v1/tables/{table}/history?before&limit", Role.READ, this::history),
                 Route.of("changes", "GET /v1/tables/{table}/changes?from&to&wait", Role.READ, this::changes));
     }
@@ -31,9 +35,12 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
     private void readCommit(Exchange exchange) {
         long version = exchange.path().number("version");
         boolean end = exchange.query().flag("end");
+        long skip = exchange.query().numberOr(0, "skip", 0, Long.MAX_VALUE);
+        long limit = exchange.query().numberOr(Long.MAX_VALUE, "limit", 1, Long.MAX_VALUE);
         exchange.runIn(lanes.reads(), () -> {
             Table table = tables.open(exchange);
-            Listing actions = reader -> reader.accept(CommitLines.actionsOf(tables.resources(), table, version, end));
+            Listing actions = reader ->
+                    reader.accept(CommitLines.actionsOf(tables.resources(), table, version, skip, limit, end));
             if (end) {
                 ListingReply.send(exchange, MediaTypes.JSON_LINES, actions);
             } else {
