@@ -18,11 +18,24 @@ public final class KeyBatch {
         if (index > 0 && paths.compare(index - 1, path, offset, length) >= 0) {
             throw new IllegalArgumentException("Keys must ascend, but the one after " + path(index - 1) + " does not");
         }
+        append(path, offset, length, Hashes.of(path, offset, length));
+    }
+
+    /** Adds a key of another batch that is not below any before it. */
+    void addUnlessLast(KeyBatch source, int key) {
+        BytesVector from = source.paths;
+        if (paths.size == 0 || paths.compare(paths.size - 1, from, key) < 0) {
+            append(from.data, from.starts[key], from.lengths[key], source.hashes[key]);
+        }
+    }
+
+    private void append(byte[] path, int offset, int length, long hash) {
+        int index = paths.size;
         if (index == hashes.length) {
             hashes = Arrays.copyOf(hashes, index * 2);
         }
         paths.set(index, path, offset, length);
-        hashes[index] = Hashes.of(path, offset, length);
+        hashes[index] = hash;
     }
 
     public int size() {

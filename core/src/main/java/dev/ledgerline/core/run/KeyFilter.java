@@ -11,8 +11,14 @@ import java.util.Arrays;
 final class KeyFilter implements Retained {
     private static final int BITS_PER_KEY = 14;
     private static final int BUCKET_WORDS = 4;
-    private static final int BUCKET_BYTES = BUCKET_WORDS * Long.BYTES;
     private static final int HASH_BITS_PER_WORD = 12;
+
+    static final int BUCKET_BYTES = BUCKET_WORDS * Long.BYTES;
+
+    /** In the filter of a full segment. */
+    static final int FULL_BUCKETS = bytesFor(Layout.SEGMENT_ROWS) / BUCKET_BYTES;
+
+    private static final int BUCKET_CHOICES = 1 << 16;
 
     private final byte[] bytes;
     private final int start;
@@ -50,19 +56,8 @@ final class KeyFilter implements Retained {
         return Layout.groups(keys * BITS_PER_KEY, BUCKET_BYTES * Byte.SIZE) * BUCKET_BYTES;
     }
 
-    int bytes() {
-        return buckets * BUCKET_BYTES;
-    }
-
-    int checksum(int offset, int length) {
-        return Layout.checksum(bytes, start + offset, length);
-    }
-
     boolean mayContain(long hash) {
-        return bucketMayContain(bytes, bucket(hash), hash);
-    }
-
-    static boolean bucketMayContain(byte[] bytes, int bucket, long hash) {
+        int bucket = bucket(hash);
         long absent = 0;
         for (int word = 0; word < BUCKET_WORDS; word++) {
             absent |= bits(hash, word) & ~LittleEndian.getLong(bytes, bucket + word * Long.BYTES);
@@ -70,13 +65,48 @@ final class KeyFilter implements Retained {
         return absent == 0;
     }
 
+    /** Among adjacent {@code buckets}, the first in {@code [from, to)} that may contain the hash, or else {@code to}. */
+    static int nextMatch(byte[] buckets, int from, int to, long hash) {
+        long first = bits(hash, 0);
+        long second = bits(hash, 1);
+        long third = bits(hash, 2);
+        long fourth = bits(hash, 3);
+        for (int bucket = from, at = from * BUCKET_BYTES; bucket < to; bucket++, at += BUCKET_BYTES) {
+            long absent = (first & ~LittleEndian.getLong(buckets, at))
+                    | (second & ~LittleEndian.getLong(buckets, at + Long.BYTES))
+                    | (third & ~LittleEndian.getLong(buckets, at + 2 * Long.BYTES))
+                    | (fourth & ~LittleEndian.getLong(buckets, at + 3 * Long.BYTES));
+            if (absent == 0) {
+                return bucket;
+            }
+        }
+        return to;
+    }
+
+    /** Over how many buckets at most this spreads the hashes that share one in a full segment's filter. */
+    int bucketsPerFullBucket() {
+        return buckets == FULL_BUCKETS ? 1 : Layout.groups(buckets, FULL_BUCKETS) + 1;
+    }
+
+    /** Writes those buckets. Where they are fewer, the others are empty. */
+    void writeBucketsFor(int fullBucket, ByteSink out) {
+        int first = Layout.groups(fullBucket * BUCKET_CHOICES, FULL_BUCKETS);
+        int last = Layout.groups((fullBucket + 1) * BUCKET_CHOICES, FULL_BUCKETS) - 1;
+        int from = bucketOf((long) first << 48, buckets);
+        int count = bucketOf((long) last << 48, buckets) - from + 1;
+        out.write(bytes, start + from * BUCKET_BYTES, count * BUCKET_BYTES);
+        for (int word = count * BUCKET_WORDS; word < bucketsPerFullBucket() * BUCKET_WORDS; word++) {
+            out.writeLong(0);
+        }
+    }
+
     private int bucket(long hash) {
-        return start + bucketOffset(hash, bytes());
+        return start + bucketOf(hash, buckets) * BUCKET_BYTES;
     }
 
     /** The top 16 bits of the hash choose the bucket; the other 48 choose its bits. */
-    static int bucketOffset(long hash, int filterBytes) {
-        return (int) (((hash >>> 48) * (filterBytes / BUCKET_BYTES)) >>> 16) * BUCKET_BYTES;
+    static int bucketOf(long hash, int buckets) {
+        return (int) (((hash >>> 48) * buckets) >>> 16);
     }
 
     private static long bits(long hash, int word) {
@@ -90,6 +120,6 @@ final class KeyFilter implements Retained {
     }
 
     void writeTo(ByteSink out) {
-        out.write(bytes, start, bytes());
+        out.write(bytes, start, buckets * BUCKET_BYTES);
     }
 }

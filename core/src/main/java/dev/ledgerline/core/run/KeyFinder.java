@@ -1,6 +1,9 @@
 package dev.ledgerline.core.run;
 
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** One search of one run for a batch of keys: by key range, then by filter, then in the one page that is left. */
 final class KeyFinder {
@@ -15,30 +18,89 @@ final class KeyFinder {
     /** So few of the probes are reported to the cache, since there are a thousand in each commit. */
     private static final int PROBES_PER_USE = 8;
 
+    /** Compaction makes runs of up to a sixteenth of their table, so past this share a table's filters do not all fit. */
+    private static final int LARGEST_KEPT_SHARE_OF_CACHE = 16;
+
+    private static final int PAGES_AT_ONCE = 1024;
+
     private final Run run;
     private final BytesVector keys;
     private final long[] hashes;
     private final Hits hits;
-    private final boolean bySlices;
+    private final boolean mayKeepFilters;
     private @Nullable EntryCursor cursor;
     private @Nullable SectionReader filterReader;
-    private @Nullable ByteSink sliceBuffer;
+    private int probes;
 
-    KeyFinder(Run run, KeyBatch keys, Hits hits, boolean bySlices) {
+    /** Keys that have passed their filter, each followed by the first row of its page. */
+    private int[] located = {};
+
+    private int locatedEnd;
+
+    /** @param mayKeepFilters false if the next search is unlikely to ask them */
+    KeyFinder(Run run, KeyBatch keys, Hits hits, boolean mayKeepFilters) {
         this.run = run;
         this.keys = keys.paths();
         this.hashes = keys.hashes();
         this.hits = hits;
-        this.bySlices = bySlices;
+        this.mayKeepFilters = mayKeepFilters;
     }
 
-    void searchPart(int index, int from, int to) {
-        boolean isUse = hashes[from] % PROBES_PER_USE == 0;
-        if (bySlices && to - from <= KeyZones.FEW_KEYS) {
-            searchSlices(index, isUse, from, to);
-            return;
+    /** Finds the pages that may hold the keys, for {@link #readPages}. Returns how many keys lay in the run's range. */
+    int locate() {
+        if (run.hasManifest()) {
+            run.manifest().keys().divide(keys, 0, keys.size, this::searchPart);
+        } else if (keys.size > 0) {
+            searchPart(0, 0, keys.size);
         }
-        PartFilters kept = bySlices ? null : Part.keptFilters(run.object(index), isUse);
+        return probes;
+    }
+
+    boolean hasPages() {
+        return locatedEnd > 0;
+    }
+
+    /** Reports the hits that are left. */
+    void readPages() {
+        if (hasPages()) {
+            readPages(List.of(this));
+        }
+    }
+
+    /** The same for several searches, whose pages a remote store fetches together. */
+    static void readPages(List<KeyFinder> finders) {
+        Prefetch pages = new Prefetch();
+        for (KeyFinder finder : finders) {
+            if (finder.run.isRemote()) {
+                pages.addPages(finder.run, finder.pageStarts());
+            }
+        }
+        pages.await();
+        finders.forEach(KeyFinder::searchPages);
+    }
+
+    private RoaringBitmap pageStarts() {
+        RoaringBitmap rows = new RoaringBitmap();
+        for (int i = 0; i < locatedEnd; i += 2) {
+            rows.add(located[i + 1]);
+        }
+        return rows;
+    }
+
+    private void searchPages() {
+        EntryCursor entries = cursor();
+        for (int i = 0; i < locatedEnd; i += 2) {
+            int key = located[i];
+            if (entries.seekInPage(located[i + 1], keys.data, keys.starts[key], keys.lengths[key]) == 0) {
+                hits.accept(key, entries.row());
+            }
+        }
+        locatedEnd = 0;
+    }
+
+    private void searchPart(int index, int from, int to) {
+        probes += to - from;
+        PartFilters kept = Part.keptFilters(run.object(index), mayKeepFilters && hashes[from] % PROBES_PER_USE == 0);
         if (kept == null || to - from > KeyZones.FEW_KEYS) {
             searchSegments(run.part(index), kept, from, to);
             return;
@@ -47,23 +109,6 @@ final class KeyFinder {
             if (kept.mayContain(keys, key, hashes[key])) {
                 Part part = run.part(index);
                 lookUp(part, part.segments().zoneOf(keys.data, keys.starts[key], keys.lengths[key]), key);
-            }
-        }
-    }
-
-    private void searchSlices(int index, boolean isUse, int from, int to) {
-        RunObject object = run.object(index);
-        FilterSlices kept = Part.keptFilterSlices(object, isUse);
-        FilterSlices slices = kept == null ? run.part(index).filterSlices() : kept;
-        for (int key = from; key < to; key++) {
-            if (!slices.rulesOut(object, keys, key, hashes[key], sliceBuffer())) {
-                Part part = run.part(index);
-                int segment = part.segments().zoneOf(keys.data, keys.starts[key], keys.lengths[key]);
-                KeyFilter filter = part.passingFilter(segment, filterReader());
-                slices.note(segment, filter);
-                if (filter.mayContain(hashes[key])) {
-                    lookUp(part, segment, key);
-                }
             }
         }
     }
@@ -88,14 +133,25 @@ final class KeyFinder {
      * only churn it, so most are asked in place. Where they fit, all are in after a few rounds.
      */
     private boolean isToBeKept(Part part, long hash) {
+        if (run.ref().isInline()) {
+            return true;
+        }
+        long filterBytes = (long) (run.rows() / Layout.SEGMENT_ROWS) * KeyFilter.bytesFor(Layout.SEGMENT_ROWS);
         int odds = READS_PER_KEPT_FILTER * part.segments().zones();
-        return run.ref().isInline() || (!bySlices && Hashes.fold(hash + part.firstRow()) % odds == 0);
+        return mayKeepFilters
+                && filterBytes <= part.object.cacheBytes() / LARGEST_KEPT_SHARE_OF_CACHE
+                && Hashes.fold(hash + part.firstRow()) % odds == 0;
     }
 
     private void lookUp(Part part, int segment, int key) {
-        EntryCursor entries = cursor();
-        if (entries.seekInPage(pageStart(part, segment, key), keys.data, keys.starts[key], keys.lengths[key]) == 0) {
-            hits.accept(key, entries.row());
+        if (locatedEnd == located.length) {
+            located = Arrays.copyOf(located, 2 * located.length + 2);
+        }
+        located[locatedEnd] = key;
+        located[locatedEnd + 1] = pageStart(part, segment, key);
+        locatedEnd += 2;
+        if (locatedEnd == 2 * PAGES_AT_ONCE) {
+            readPages();
         }
     }
 
@@ -108,6 +164,7 @@ final class KeyFinder {
         if (to - from <= (endRow - firstRow) * PROBES_PER_SEARCH) {
             return false;
         }
+        readPages();
         EntryCursor entries = cursor();
         int key = from;
         for (int row = firstRow; row < endRow && key < to; row++) {
@@ -129,13 +186,6 @@ final class KeyFinder {
             filterReader = new SectionReader(0);
         }
         return filterReader;
-    }
-
-    private ByteSink sliceBuffer() {
-        if (sliceBuffer == null) {
-            sliceBuffer = new ByteSink(0);
-        }
-        return sliceBuffer;
     }
 
     private EntryCursor cursor() {

@@ -186,9 +186,7 @@ public final class Part {
         return object.keep(PartSections.filter(0), () -> {
             SectionReader reader = new SectionReader(0);
             KeyFilter[] filters = new KeyFilter[segments().zones()];
-            Arrays.setAll(
-                    filters,
-                    segment -> object.decode(footer, PartSections.filter(segment), reader, KeyFilter::readFrom));
+            Arrays.setAll(filters, segment -> filter(segment, reader));
             return new PartFilters(filters, segments());
         });
     }
@@ -198,13 +196,9 @@ public final class Part {
         return (PartFilters) part.kept(PartSections.filter(0), isUse);
     }
 
-    FilterSlices filterSlices() {
-        return object.keep(RunObject.FILTER_SLICES, () -> new FilterSlices(footer));
-    }
-
-    /** Like {@link #keptFilters}, for {@link #filterSlices}. */
-    static @Nullable FilterSlices keptFilterSlices(RunObject part, boolean isUse) {
-        return (FilterSlices) part.kept(RunObject.FILTER_SLICES, isUse);
+    /** Straight from the store, and not kept. */
+    KeyFilter filter(int segment, SectionReader reader) {
+        return object.decode(footer, PartSections.filter(segment), reader, KeyFilter::readFrom);
     }
 
     /** A filter that lies in the reader's buffer, and is valid until its next use. */

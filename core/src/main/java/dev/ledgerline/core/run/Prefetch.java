@@ -53,14 +53,30 @@ public final class Prefetch {
 
     /** The entries of these rows. */
     public void addRows(Run run, RoaringBitmap rows) {
+        addEntries(run, rows, (part, out) -> visitPages(part, rows, out));
+    }
+
+    /** The pages that begin at these rows, and nothing between them. */
+    void addPages(Run run, RoaringBitmap firstRows) {
+        addEntries(run, firstRows, (part, out) -> {
+            PageIndex pages = part.pageIndex();
+            for (long row = firstRows.nextValue(part.firstRow());
+                    row >= 0 && part.contains((int) row);
+                    row = firstRows.nextValue((int) row + 1)) {
+                int page = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
+                out.accept(pages.offset(page), pages.length(page));
+            }
+        });
+    }
+
+    private void addEntries(Run run, RoaringBitmap rows, BiConsumer<Part, Extents.Stretches> pages) {
         if (!run.isRemote()) {
             return;
         }
         for (long row = rows.nextValue(0); row >= 0; ) {
             int number = run.partOf((int) row);
             if (!run.object(number).isKept()) {
-                needs.add(
-                        new Need(run, number, Prefetch::visitEntryIndexes, (part, out) -> visitPages(part, rows, out)));
+                needs.add(new Need(run, number, Prefetch::visitEntryIndexes, pages));
             }
             row = rows.nextValue(run.partFirstRow(number) + run.partRows(number));
         }

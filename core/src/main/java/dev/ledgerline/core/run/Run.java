@@ -181,18 +181,9 @@ public final class Run {
 
     /** Reports each key that the run holds, dead or not. */
     public void find(KeyBatch keys, Hits hits) {
-        RunObject first = object(hasManifest() ? Layout.MANIFEST : 0);
-        find(keys, hits, FilterSlices.suit(rows(), first.cacheBytes()));
-    }
-
-    /** @param bySlices whether to ask the filters through {@link FilterSlices}, and keep none */
-    void find(KeyBatch keys, Hits hits, boolean bySlices) {
-        KeyFinder finder = new KeyFinder(this, keys, hits, bySlices);
-        if (hasManifest()) {
-            manifest().keys().divide(keys.paths(), 0, keys.size(), finder::searchPart);
-        } else {
-            finder.searchPart(0, 0, keys.size());
-        }
+        KeyFinder finder = new KeyFinder(this, keys, hits, true);
+        finder.locate();
+        finder.readPages();
     }
 
     /**

@@ -12,8 +12,6 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     /** The footer's number among the things kept; sections count from 0. */
     static final int FOOTER = -1;
 
-    static final int FILTER_SLICES = -2;
-
     final RunId run;
     final int part;
 

@@ -52,6 +52,7 @@ public final class Runs {
     private final Store store;
     private final String location;
     private final Resources resources;
+    private final FilterGroups filterGroups;
 
     /** Guarded by this. */
     private WeakReference<InlinePaths> inlinePaths = new WeakReference<>(null);
@@ -60,10 +61,15 @@ public final class Runs {
         this.store = store;
         this.location = store.location();
         this.resources = resources;
+        this.filterGroups = new FilterGroups(resources, this::open);
     }
 
     public Store store() {
         return store;
+    }
+
+    public FilterGroups filterGroups() {
+        return filterGroups;
     }
 
     public Resources resources() {

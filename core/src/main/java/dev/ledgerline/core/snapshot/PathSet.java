@@ -6,10 +6,10 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.PathSearch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.runtime.Cores;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -145,7 +145,7 @@ public final class PathSet {
         List<RunRef> candidates = candidates(targets);
         List<RunRef> unasked = unasked(candidates);
         if (size <= FEW_KEYS) {
-            unasked.forEach(this::searchFewKeys);
+            searchFewKeys(unasked);
         } else {
             searchManyKeys(unasked.stream().filter(this::mayOverlap).toList());
         }
@@ -187,7 +187,7 @@ public final class PathSet {
         if (isCheaperFrom(targets)) {
             targets.forEach(target -> remember(target, searchFromTarget(target)));
         } else {
-            searchInBatches(targets.stream().map(storage.runs()::open).toList());
+            searchInBatches(targets);
         }
     }
 
@@ -237,10 +237,12 @@ public final class PathSet {
         return fewKeys;
     }
 
-    private void searchFewKeys(RunRef target) {
-        storage.runs().open(target).find(fewKeys(), (key, row) -> found.computeIfAbsent(
-                        target.id(), id -> new RoaringBitmap())
-                .add(row));
+    private void searchFewKeys(List<RunRef> targets) {
+        if (!targets.isEmpty()) {
+            PathSearch.run(storage.runs(), targets, fewKeys(), (target, row) -> found.computeIfAbsent(
+                            targets.get(target).id(), id -> new RoaringBitmap())
+                    .add(row));
+        }
     }
 
     /** Returns whether the batch got full, so that more keys may follow. */
@@ -259,13 +261,12 @@ public final class PathSet {
         return true;
     }
 
-    private void searchInBatches(List<Run> targets) {
+    private void searchInBatches(List<RunRef> targets) {
         List<RoaringBitmap> rows =
                 targets.stream().map(target -> new RoaringBitmap()).toList();
-        Cores cores = storage.resources().cores();
         long readAheadBytes = readAheadBytes(storage, sources.size());
         long bitmapBytes =
-                Math.min(2 * size, targets.stream().mapToLong(Run::rows).sum() / Byte.SIZE);
+                Math.min(2 * size, targets.stream().mapToLong(RunRef::rows).sum() / Byte.SIZE);
         int batchBytes =
                 (int) Math.min(BATCH_BYTES, storage.resources().memory().shareBytes(MemoryBudget.Use.COMMIT) / 16);
         long bytes = readAheadBytes + bitmapBytes + Math.min(3L * batchBytes, 512 * size);
@@ -275,14 +276,12 @@ public final class PathSet {
             KeyBatch keys = new KeyBatch((int) Math.min(size, batchBytes / 64));
             for (boolean more = true; more; keys.clear()) {
                 more = fill(keys, merge, BATCH_KEYS, batchBytes);
-                cores.forEach(Cores.Priority.BULK, targets.size(), i -> {
-                    RoaringBitmap hits = rows.get(i);
-                    targets.get(i).find(keys, (key, row) -> hits.add(row));
-                });
+                PathSearch.run(storage.runs(), targets, keys, (target, row) -> rows.get(target)
+                        .add(row));
             }
         }
         for (int i = 0; i < targets.size(); i++) {
-            remember(targets.get(i).ref(), rows.get(i));
+            remember(targets.get(i), rows.get(i));
         }
     }
 
