@@ -3,6 +3,7 @@ package dev.ledgerline.server;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.members.Shares;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.table.Ledger;
@@ -17,6 +18,7 @@ import dev.ledgerline.server.monitor.Monitor;
 import dev.ledgerline.server.monitor.Pages;
 import dev.ledgerline.server.monitor.RequestMetrics;
 import dev.ledgerline.server.monitor.Vitals;
+import dev.ledgerline.server.peer.HttpLenders;
 import dev.ledgerline.server.peer.HttpPeers;
 import dev.ledgerline.server.peer.MemberRoutes;
 import dev.ledgerline.server.peer.PeerRoutes;
@@ -90,6 +92,7 @@ public final class Coordinator implements AutoCloseable {
         readiness = own(new Readiness(ledger, peers::authorized));
         PlanSamples samples = new PlanSamples();
         ReadinessRoutes standing = new ReadinessRoutes(ledger, readiness, samples);
+        Shares shares = Shares.attach(ledger.members(), ledger.store(), resources.disk(), new HttpLenders(peers));
         watch = own(new VersionWatch(ledger, admission.reads()));
 
         Vitals vitals = new Vitals(resources, admission, listener::connections);
@@ -98,7 +101,7 @@ public final class Coordinator implements AutoCloseable {
                         Api.routes(ledger, resources, admission, watch, samples),
                         standing.routes(),
                         new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
-                        new MemberRoutes(ledger, admission.followers()).routes(),
+                        new MemberRoutes(ledger, shares, admission).routes(),
                         new IcebergCatalog(ledger, resources, admission).routes(),
                         monitor.routes(),
                         Pages.routes())

@@ -7,6 +7,7 @@ import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.StoreWaits;
 import dev.ledgerline.core.runtime.Trace;
+import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -80,6 +81,10 @@ public final class SharedCache {
     /** How many members should keep an object if there is room. */
     public int mostCopies() {
         return Math.min(LocalDisk.RANKS, owners.addresses().size());
+    }
+
+    public static Traffic trafficOf(Store store) {
+        return store instanceof BlockCache cache ? cache.sharing().traffic() : new Traffic(0, 0, 0, 0, 0);
     }
 
     public Traffic traffic() {

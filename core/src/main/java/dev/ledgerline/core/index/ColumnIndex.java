@@ -111,9 +111,16 @@ public final class ColumnIndex {
         return head.pieces.areLocal();
     }
 
-    /** Copies the pieces from a remote store to the local disk, as files of the run. Returns false if it lacks the room. */
-    public boolean keepLocally() {
-        return head.pieces.keepLocally(run.toString());
+    /** Whether no search costs a request to the store. */
+    public boolean isNear() {
+        return head.pieces.areNear();
+    }
+
+    /** Copies this member's share of the pieces from a remote store to the local disk. Returns false if it lacks the room. */
+    boolean keepLocally(CachedObject.Share share) {
+        long[] branches = new long[head.hasBranches ? head.rootHulls.size() : 0];
+        head.rootAddresses.unpack(0, branches.length, branches);
+        return head.pieces.keepLocally(share, branches);
     }
 
     /** Reads every page from the store, and throws {@link CorruptException} unless it is as it was written. */

@@ -2,7 +2,7 @@ package dev.ledgerline.core.index;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.run.Run;
@@ -92,14 +92,16 @@ public final class Indexes {
         return resources.platform().nanoTime() - suspectsUntilNanos < 0;
     }
 
-    /** Copies an open index to the local disk. Returns false if it is absent, or there is no room. */
-    public boolean keepLocally(Run run, FacetStreams column) {
+    /**
+     * Copies this member's share of an index to the local disk. Returns false if it is absent, or there is no room.
+     *
+     * @param copies how many members should keep each piece
+     */
+    public boolean keepLocally(Run run, FacetStreams column, int copies) {
         ColumnIndex index = isKnown(run, column) ? find(run, column) : open(run, column);
-        LocalDisk disk = resources.disk();
+        long headroomBytes = resources.disk().capBytes() / SHARE_FOR_NEW_RUNS;
         return index != null
-                && (index.isLocal()
-                        || (disk.canHold(index.storedBytes() + disk.capBytes() / SHARE_FOR_NEW_RUNS)
-                                && index.keepLocally()));
+                && index.keepLocally(new CachedObject.Share(run.ref().id().toString(), copies, headroomBytes));
     }
 
     /** Whether a search has met damage, which {@link #check} deals with. */

@@ -6,9 +6,12 @@ import dev.ledgerline.core.run.ByteSource;
 import dev.ledgerline.core.run.LittleEndian;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -101,19 +104,45 @@ final class Pieces {
 
     /** Whether no read costs a request. */
     boolean areLocal() {
+        return all(CachedObject::isKept);
+    }
+
+    /** Whether a read costs a request to another member at most. */
+    boolean areNear() {
+        return all(CachedObject::isKeptOrOutlined);
+    }
+
+    private boolean all(Predicate<CachedObject> test) {
         for (int piece = 0; piece < cached.length && store instanceof BlockCache; piece++) {
-            if (!Objects.requireNonNull(cached(piece)).isKept()) {
+            if (!test.test(Objects.requireNonNull(cached(piece)))) {
                 return false;
             }
         }
         return true;
     }
 
-    boolean keepLocally(String owner) {
-        return IntStream.range(0, cached.length).allMatch(piece -> {
-            CachedObject near = cached(piece);
-            return near == null || near.keep(owner, () -> List.of(new Span(0, sizes.get(piece))), null);
-        });
+    /** @param branches the addresses of the pages that every member keeps, so that a search borrows in one round */
+    boolean keepLocally(CachedObject.Share share, long[] branches) {
+        boolean isShared = storedBytes() > CachedObject.LARGEST_UNSHARED_BYTES;
+        boolean fits = true;
+        for (int i = 0; i < cached.length && store instanceof BlockCache; i++) {
+            int piece = i;
+            CachedObject near = Objects.requireNonNull(cached(piece));
+            Supplier<List<Span>> all = () -> List.of(new Span(0, sizes.get(piece)));
+            fits &= isShared
+                    ? near.keepShare(share, all, () -> spansIn(piece, branches))
+                    : near.keep(share.owner(), all, null);
+        }
+        return fits;
+    }
+
+    private static List<Span> spansIn(int piece, long[] addresses) {
+        return Span.joined(
+                Arrays.stream(addresses)
+                        .filter(address -> Pages.pieceOf(address) == piece)
+                        .mapToObj(address -> new Span(Pages.offsetOf(address), Pages.lengthOf(address)))
+                        .toList(),
+                0);
     }
 
     /** Adds the page's place, if a request may be needed for it. */

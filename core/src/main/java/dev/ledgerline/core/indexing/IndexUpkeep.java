@@ -139,7 +139,7 @@ public final class IndexUpkeep {
                         .forEachBlocking(
                                 columns.get(),
                                 JOBS_OFFERED_AT_ONCE,
-                                column -> indexes.keepLocally(storage.runs().open(run), column)));
+                                column -> indexes.keepLocally(storage.runs().open(run), column, 1)));
             }
         } catch (LedgerlineException e) {
             LOG.debug("The indexes of run {} are fetched later: {}", run.id(), e.detail());

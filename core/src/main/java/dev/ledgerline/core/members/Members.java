@@ -82,6 +82,8 @@ public final class Members {
     private volatile boolean hasJoined;
     private volatile boolean isReady = true;
     private volatile boolean isWarm;
+    private volatile DiskUse diskUse = DiskUse.NONE;
+    private volatile Supplier<DiskUse> diskGauge = () -> DiskUse.NONE;
     private volatile @Nullable List<Member> all;
 
     /** @param address empty if this process is no coordinator */
@@ -98,13 +100,17 @@ public final class Members {
     }
 
     public Member self() {
-        return new Member(id, address.get(), true, new Report(isReady, isWarm));
+        return new Member(id, address.get(), true, new Report(isReady, isWarm, diskUse));
     }
 
     /** The others learn it with their next greeting. */
     public synchronized void setReady(boolean ready) {
         isReady = ready;
         all = null;
+    }
+
+    void measureDiskWith(Supplier<DiskUse> gauge) {
+        diskGauge = gauge;
     }
 
     public synchronized void setWarm() {
@@ -215,6 +221,7 @@ public final class Members {
 
     /** For background work: keeps this process listed, finds others, and strikes off those that are long silent. */
     public void tend() {
+        note(diskGauge.get());
         Long listed = listedNanos;
         long nowNanos = platform.nanoTime();
         if (address.get().isEmpty() || (listed != null && nowNanos - listed < LIST_EVERY.toNanos())) {
@@ -235,6 +242,12 @@ public final class Members {
             LOG.debug("The list of coordinators was not brought up to date: {}", e.detail());
             listedNanos = nowNanos - LIST_EVERY.minus(PATIENCE).toNanos();
         }
+    }
+
+    /** A greeting must not wait for the disk's lock. */
+    private synchronized void note(DiskUse measured) {
+        diskUse = measured;
+        all = null;
     }
 
     private synchronized boolean isLongSilent(Other other, long nowNanos) {

@@ -5,4 +5,4 @@ package dev.ledgerline.core.members;
  *
  * @param isWarm whether it could carry the load of a newcomer that is not ready yet
  */
-public record Report(boolean isReady, boolean isWarm) {}
+public record Report(boolean isReady, boolean isWarm, DiskUse disk) {}

@@ -2,7 +2,9 @@ package dev.ledgerline.core.members;
 
 import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cache.Owners;
+import dev.ledgerline.core.cache.SharedCache;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
@@ -37,12 +39,24 @@ public final class Shares implements Owners {
     }
 
     /** Joins the store's block cache, if it has one, to those of the other members. */
-    public static Shares attach(Members members, Store root, Line line) {
+    public static Shares attach(Members members, Store root, LocalDisk disk, Line line) {
         Shares shares = new Shares(members, root, line);
         if (root instanceof BlockCache cache) {
             cache.sharing().join(shares);
         }
+        members.measureDiskWith(() -> shares.useOf(disk));
         return shares;
+    }
+
+    private DiskUse useOf(LocalDisk disk) {
+        SharedCache.Traffic traffic = SharedCache.trafficOf(root);
+        return new DiskUse(
+                disk.shareBytes(),
+                disk.heldBytes(),
+                disk.usedBytes(),
+                disk.capBytes(),
+                traffic.fetchedBytes(),
+                traffic.borrowedBytes());
     }
 
     /** Returns no bytes unless this is the process that was meant, on the asker's store. Lends only objects of runs. */

@@ -117,7 +117,7 @@ final class IndexProbe implements Probe {
     private long affordableLeaves(long candidates) {
         long rows = blocks().mostRows();
         long blocksToRead = Math.min(candidates, 1 + rows / FacetReader.MOST_BLOCK_ROWS);
-        boolean savesRequests = section.section().run().isRemote() && index.isLocal();
+        boolean savesRequests = section.section().run().isRemote() && index.isNear();
         return rows == 0
                 ? 0
                 : blocksToRead * leavesPerBlock(candidates, rows) + (savesRequests ? LEAVES_PER_REQUEST : 0);

@@ -298,7 +298,7 @@ public final class RunKeeper {
                 case ENTRIES -> fetchEntries(run, wanted.columns(), copies, holdings, oneCore);
                 case KEYS -> throw new IllegalArgumentException("Keys are fetched by object.");
                 case FILTERS -> storage.runs().fetchFilters(run.ref());
-                case INDEX -> indexes.keepLocally(run, wanted.column());
+                case INDEX -> indexes.keepLocally(run, wanted.column(), copies);
             };
         } catch (CorruptException e) {
             // It may have been cleaned up by now. Whoever needs the object deals with its loss.

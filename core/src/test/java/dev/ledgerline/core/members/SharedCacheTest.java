@@ -344,7 +344,7 @@ class SharedCacheTest {
                     (to, asked, asker) -> CompletableFuture.completedFuture(
                             Optional.ofNullable(unheard.contains(to) ? null : running.get(to))
                                     .flatMap(peer -> peer.members.answer(asked, asker))));
-            shares = Shares.attach(members, cache, (to, asked, asker, request, isUrgent) -> {
+            shares = Shares.attach(members, cache, disk(), (to, asked, asker, request, isUrgent) -> {
                 calls++;
                 Node peer = running.get(to);
                 return peer.replies.apply(() -> peer.shares.lend(asked, asker, request));

@@ -13,6 +13,8 @@ import java.util.List;
  * @param peers calls from other coordinators. Were they in {@code commits}, two coordinators that pass writes to each
  *     other could fill both lanes and wait for ever.
  * @param followers other coordinators' questions for the end of a log, on which their plans wait
+ * @param loans other coordinators' reads of this one's disk, on which their plans and commits wait
+ * @param fills such reads for their background work
  * @param streams large plans
  * @param uploads large bodies of actions
  * @param heavy slow work that a job waits for: merges, splits, restores and long conditions
@@ -29,6 +31,8 @@ public record Admission(
         Lane commits,
         Lane peers,
         Lane followers,
+        Lane loans,
+        Lane fills,
         Lane streams,
         Lane uploads,
         Lane heavy,
@@ -63,6 +67,8 @@ public record Admission(
                 new Lane("commits", writers, waiters, SHORT_WAIT).sheddingAfter(WAIT_IN_OVERLOAD),
                 new Lane("peers", scaled(heapBytes, 8, 30, 256), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT).takingGuest(),
+                new Lane("loans", scaled(heapBytes, 40, 2, 32), waiters, SHORT_WAIT),
+                new Lane("fills", scaled(heapBytes, 40, 2, 32), waiters, SHORT_WAIT),
                 new Lane("streams", scaled(heapBytes, 40, 3, 32), waiters, LONG_WAIT).takingGuest(),
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
                 new Lane("heavy", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
@@ -81,7 +87,7 @@ public record Admission(
     }
 
     public List<Lane> lanes() {
-        return List.of(reads, tasks, commits, peers, followers, streams, uploads, heavy, upkeep);
+        return List.of(reads, tasks, commits, peers, followers, loans, fills, streams, uploads, heavy, upkeep);
     }
 
     public List<BufferBudget> buffers() {

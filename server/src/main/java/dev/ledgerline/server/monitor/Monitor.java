@@ -1,6 +1,8 @@
 package dev.ledgerline.server.monitor;
 
 import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.members.DiskUse;
+import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
@@ -25,6 +27,7 @@ public final class Monitor {
 
     private final RequestMetrics requests;
     private final Vitals vitals;
+    private final Members members;
     private final String url;
     private final String store;
     private final Instant started = Instant.now();
@@ -40,6 +43,8 @@ public final class Monitor {
 
     private record LaneStatus(String name, int places, int running, int waiting) {}
 
+    private record MemberStatus(String url, boolean alive, boolean ready, DiskUse disk) {}
+
     private record Status(
             String url,
             String store,
@@ -51,11 +56,13 @@ public final class Monitor {
             long spillCapBytes,
             int connections,
             List<LaneStatus> lanes,
+            List<MemberStatus> members,
             List<Sample> samples) {}
 
     public Monitor(RequestMetrics requests, Vitals vitals, Ledger ledger, String url, String store) {
         this.requests = requests;
         this.vitals = vitals;
+        this.members = ledger.members();
         this.url = url;
         this.store = store;
         requests.registry.register(new StateMetrics(vitals, ledger));
@@ -100,6 +107,13 @@ public final class Monitor {
                 disk.capBytes(),
                 vitals.connections().getAsInt(),
                 lanes,
+                members.all().stream()
+                        .map(member -> new MemberStatus(
+                                member.address(),
+                                member.isAlive(),
+                                member.isReady(),
+                                member.report().disk()))
+                        .toList(),
                 List.copyOf(samples));
     }
 

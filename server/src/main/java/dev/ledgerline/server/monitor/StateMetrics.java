@@ -1,7 +1,9 @@
 package dev.ledgerline.server.monitor;
 
+import dev.ledgerline.core.cache.SharedCache;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.members.Member;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.TableStatus;
@@ -28,9 +30,10 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
 
     @Override
     public MetricSnapshots collect() {
-        return new MetricSnapshots(Stream.of(memory(), disk(), store(), lanes(), tables(), sizes())
-                .flatMap(List::stream)
-                .toList());
+        return new MetricSnapshots(
+                Stream.of(memory(), disk(), store(), members(), sharing(), lanes(), tables(), sizes())
+                        .flatMap(List::stream)
+                        .toList());
     }
 
     private List<MetricSnapshot> memory() {
@@ -69,6 +72,30 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                         "store_background_rate_bytes",
                         "What background work may move each second.",
                         only(io.backgroundBytesPerSecond())));
+    }
+
+    private List<MetricSnapshot> members() {
+        var members = new Rows<>("member", ledger.members().all(), Member::address);
+        return List.of(
+                gauge(
+                        "member_alive",
+                        "1 if it answered this coordinator's last greeting.",
+                        members.each(member -> member.isAlive() ? 1 : 0)),
+                gauge("member_ready", "1 if it wants traffic.", members.each(member -> member.isReady() ? 1 : 0)),
+                gauge(
+                        "member_share_bytes",
+                        "What its local disk must hold, without extra copies.",
+                        members.each(member -> member.report().disk().shareBytes())));
+    }
+
+    private List<MetricSnapshot> sharing() {
+        SharedCache.Traffic traffic = SharedCache.trafficOf(ledger.store());
+        return List.of(
+                counter("fetched_bytes", "Read from a remote store in ranges.", only(traffic.fetchedBytes())),
+                counter("borrowed_bytes", "Read from other members' disks.", only(traffic.borrowedBytes())),
+                counter("lent_bytes", "Sent to other members from this disk.", only(traffic.lentBytes())),
+                counter("borrow_misses", "Ranges that no other member supplied.", only(traffic.missedRanges())),
+                counter("borrow_hedges", "Late requests to other members.", only(traffic.hedges())));
     }
 
     private List<MetricSnapshot> lanes() {

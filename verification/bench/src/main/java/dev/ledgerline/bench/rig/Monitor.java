@@ -58,6 +58,10 @@ public final class Monitor implements AutoCloseable {
     }
 
     public void printTotals(PrintWriter out) {
+        List<String> urls = List.of(cluster.urls().split(",", -1));
+        if (urls.size() > 1) {
+            MemberDisks.print(urls, out);
+        }
         Lines.print(
                 out,
                 "Peak RSS (VmHWM) %,d MiB; peak local disk %,d MiB; written to the store %,d MiB; %.1f cores busy on average",
