@@ -92,6 +92,10 @@ public final class RunKeeper {
         if (lane == Kind.SMALL) {
             loadBitmaps(state);
             forgetLapsed(state);
+        } else if (lane == Kind.LARGE) {
+            storage.runs().filterGroups().runDue(() -> liveRuns(state)
+                    .filter(run -> !isCached || isLocal(run.id()))
+                    .toList());
         }
         Holdings holdings =
                 switch (lane) {
