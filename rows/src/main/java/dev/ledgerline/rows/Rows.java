@@ -6,6 +6,8 @@ import dev.ledgerline.rows.append.Append;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.append.AppendReport;
 import dev.ledgerline.rows.query.Query;
+import dev.ledgerline.rows.rewrite.Assignment;
+import dev.ledgerline.rows.rewrite.MergeClauses;
 import dev.ledgerline.rows.rewrite.Optimize;
 import dev.ledgerline.rows.rewrite.OptimizeReport;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -43,7 +45,23 @@ public final class Rows {
 
     /** Updates the rows whose keys are in the source and inserts its other rows, in one commit. */
     public RewriteReport merge(String table, Path source, List<String> keys, TextOptions text, RewriteOptions options) {
-        return new Rewrites(client, table, options).upsert(source, keys, text);
+        return merge(table, source, keys, MergeClauses.UPSERT, text, options);
+    }
+
+    /** The same, with clauses that say which rows are deleted, updated and inserted. */
+    public RewriteReport merge(
+            String table,
+            Path source,
+            List<String> keys,
+            MergeClauses clauses,
+            TextOptions text,
+            RewriteOptions options) {
+        return new Rewrites(client, table, options).merge(source, keys, clauses, text);
+    }
+
+    /** Sets fields of the rows for which a condition in DuckDB's SQL is true, in one commit. */
+    public RewriteReport update(String table, List<Assignment> set, String where, RewriteOptions options) {
+        return new Rewrites(client, table, options).update(set, where);
     }
 
     /** Deletes the rows for which a condition in DuckDB's SQL is true, in one commit. */

@@ -62,14 +62,14 @@ class MergeByKeysTest {
     void aMergeOfMoreKeysThanAConditionHoldsPlansOnlyTheFilesThatHaveOne() {
         RewriteReport report = merge(csv(IntStream.range(8, 60_008), id -> id + ",8,1"), RewriteOptions.DEFAULTS, "id");
 
-        assertThat(report).isEqualTo(new RewriteReport(2, 2, 2, 2, 59_998, 1));
+        assertThat(report).isEqualTo(new RewriteReport(2, 2, 2, 2, 0, 59_998, 1));
     }
 
     @Test
     void everyColumnOfACompositeKeyNarrowsThePlan() {
         RewriteReport report = merge("id,part,v\n8,8,1\n9,8,1\n,8,1\n", RewriteOptions.DEFAULTS, "id", "part");
 
-        assertThat(report).isEqualTo(new RewriteReport(2, 1, 1, 1, 2, 1));
+        assertThat(report).isEqualTo(new RewriteReport(2, 1, 1, 1, 0, 2, 1));
     }
 
     /** All have planned before any task runs, and rows are appended between tasks. Returns how many merges were opened. */

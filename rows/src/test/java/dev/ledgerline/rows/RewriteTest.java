@@ -56,7 +56,7 @@ class RewriteTest {
     void anUpsertRewritesOnlyTheFilesThatHoldAMatch() {
         RewriteReport report = upsert("id,city,kg\n2,Bern,\n3,Oslo,3\n");
 
-        assertThat(report).isEqualTo(new RewriteReport(4, 2, 1, 1, 1, 1));
+        assertThat(report).isEqualTo(new RewriteReport(4, 2, 1, 1, 0, 1, 1));
         assertThat(cluster.select("FROM t WHERE id < 5"))
                 .containsExactly("(1, Oslo, 1.0)", "(2, Bern, NULL)", "(3, Oslo, 3.0)", "(4, Oslo, NULL)");
     }
@@ -81,7 +81,7 @@ class RewriteTest {
                 .mapToObj(id -> id + ",Oslo\n")
                 .collect(Collectors.joining("", "id,city\n", "")));
 
-        assertThat(report).isEqualTo(new RewriteReport(4, 1, 1, 1, 29_999, 1));
+        assertThat(report).isEqualTo(new RewriteReport(4, 1, 1, 1, 0, 29_999, 1));
     }
 
     @Test

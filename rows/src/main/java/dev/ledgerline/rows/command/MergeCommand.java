@@ -26,6 +26,9 @@ final class MergeCommand extends RowsCommand {
     private List<String> keys = new ArrayList<>();
 
     @Mixin
+    private ClauseFlags clauses = new ClauseFlags();
+
+    @Mixin
     private TextFlags text = new TextFlags();
 
     @Mixin
@@ -33,10 +36,12 @@ final class MergeCommand extends RowsCommand {
 
     @Override
     String run(Rows rows, String table, @Nullable String author) {
-        RewriteReport report = rows.merge(table, source, ColumnNames.of(keys), text.options(), rewrite.options(author));
+        RewriteReport report = rows.merge(
+                table, source, ColumnNames.of(keys), clauses.clauses(), text.options(), rewrite.options(author));
+        String deleted = report.deletedRows() == 0 ? "" : ", deleted " + count(report.deletedRows(), "row");
         return RewriteFlags.describe(
                 report,
-                "updated " + count(report.matchedRows(), "row") + " and inserted "
+                "updated " + count(report.matchedRows() - report.deletedRows(), "row") + deleted + " and inserted "
                         + count(report.insertedRows(), "row"));
     }
 }

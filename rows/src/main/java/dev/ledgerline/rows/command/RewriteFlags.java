@@ -7,7 +7,7 @@ import dev.ledgerline.rows.rewrite.RewriteReport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Mixed into {@code merge} and {@code delete}. */
+/** Mixed into {@code merge}, {@code update} and {@code delete}. */
 final class RewriteFlags {
     @Option(names = "--serializable", description = "Start again if an append adds rows that may match meanwhile.")
     private boolean serializable;

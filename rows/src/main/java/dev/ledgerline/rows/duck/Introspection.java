@@ -26,7 +26,7 @@ public final class Introspection {
         }
         if (tree.path("statements").size() != 1) {
             throw LedgerlineException.badRequest(
-                    "Give one SELECT statement. The commands append, merge and delete change rows.");
+                    "Give one SELECT statement. The commands append, merge, update and delete change rows.");
         }
         return tree;
     }

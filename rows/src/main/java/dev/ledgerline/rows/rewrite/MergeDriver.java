@@ -35,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes an upsert or a delete from its plan to its commit, and starts again after a conflict.
+ * Takes a merge, an update or a delete from its plan to its commit, and starts again after a conflict.
  *
  * <p>Workers lease tasks from the first onwards, and this process takes them from the other end. Where they meet, a
  * task may be done twice, which is cheaper than waiting to see whether its worker is alive.
@@ -75,11 +75,11 @@ final class MergeDriver {
     }
 
     /** @param where holds for every row that the work may touch */
-    RewriteReport delete(String where, Work.Delete work) {
+    RewriteReport change(String operation, String where, Work work) {
         Store store = store();
         return repeat(() -> {
             TableInfo read = table.describe();
-            return complete(store, read, open(read, Work.DELETE, where, work), work, staging -> {});
+            return complete(store, read, open(read, operation, where, work), work, staging -> {});
         });
     }
 
@@ -184,6 +184,7 @@ final class MergeDriver {
                     opened.files(),
                     total.rewrittenFiles(),
                     total.matchedRows(),
+                    total.deletedRows(),
                     total.insertedRows(),
                     opened.tasks());
         } finally {
@@ -251,7 +252,7 @@ final class MergeDriver {
     }
 
     private static Task.Counts addUp(Staging staging, int tasks) {
-        Task.Counts total = new Task.Counts(0, 0, 0);
+        Task.Counts total = new Task.Counts(0, 0, 0, 0);
         for (int task = 0; task < tasks; task++) {
             byte[] note = staging.get(Task.Counts.noteOf(task));
             if (note == null) {

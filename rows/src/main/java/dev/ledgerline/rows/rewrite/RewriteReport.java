@@ -1,11 +1,18 @@
 package dev.ledgerline.rows.rewrite;
 
 /**
- * What an upsert or a delete did.
+ * What a merge, an update or a delete did.
  *
  * @param version the new version; the one that was read if nothing changed
  * @param plannedFiles the files that statistics could not rule out
  * @param matchedRows the table's rows that were updated or deleted
+ * @param deletedRows those of them that were deleted
  */
 public record RewriteReport(
-        long version, long plannedFiles, long rewrittenFiles, long matchedRows, long insertedRows, int tasks) {}
+        long version,
+        long plannedFiles,
+        long rewrittenFiles,
+        long matchedRows,
+        long deletedRows,
+        long insertedRows,
+        int tasks) {}

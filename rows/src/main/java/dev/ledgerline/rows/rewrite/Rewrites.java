@@ -17,7 +17,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 
-/** Prepares upserts and deletes of one table: checks what the user gave, and derives the condition to plan by. */
+/** Prepares merges, updates and deletes of one table: checks what the user gave, and derives the condition to plan by. */
 public final class Rewrites {
     private final TableClient table;
     private final TableDefinition definition;
@@ -31,15 +31,28 @@ public final class Rewrites {
     }
 
     public RewriteReport delete(String where) {
-        Work.Delete work = new Work.Delete(where, Instant.now().truncatedTo(ChronoUnit.MICROS));
+        Work.Delete work = new Work.Delete(where, now());
         String condition;
         try (Engine engine = Engine.open()) {
-            condition = new DeleteRule(engine, table.name(), definition, work).scanCondition();
+            condition = DeleteRule.of(engine, table.name(), definition, work)
+                    .selection()
+                    .scanCondition();
         }
-        return driver.delete(condition, work);
+        return driver.change(Work.DELETE, condition, work);
     }
 
-    public RewriteReport upsert(Path file, List<String> keyNames, TextOptions text) {
+    public RewriteReport update(List<Assignment> set, String where) {
+        Work.Update work = new Work.Update(set, where, now());
+        String condition;
+        try (Engine engine = Engine.open()) {
+            condition = new UpdateRule(engine, table.name(), definition, work)
+                    .selection()
+                    .scanCondition();
+        }
+        return driver.change(Work.UPDATE, condition, work);
+    }
+
+    public RewriteReport merge(Path file, List<String> keyNames, MergeClauses clauses, TextOptions text) {
         List<Field> keys = keyNames.stream()
                 .map(name -> Source.column(definition, name))
                 .distinct()
@@ -48,34 +61,34 @@ public final class Rewrites {
             throw LedgerlineException.badRequest("Name at least one key column.");
         }
         try (Engine engine = Engine.open()) {
-            Source source = Source.readChanges(engine, definition, List.of(file), text, keys);
-            List<Field> columns = source.columns().isEmpty() ? keys : source.columns();
-            String rows =
-                    source.run(select -> engine.keep("SELECT %s, %s, (row_number() OVER ())::INTEGER AS %s FROM (%s)"
-                            .formatted(Sql.names(columns), GivenFields.MASK, UpsertRule.ROW_NUMBER, select)));
-            requireDistinct(engine, rows, keys, file);
+            Instant now = now();
+            MergeConditions conditions = MergeConditions.of(engine, clauses, now);
+            MergeSource source = MergeSource.read(
+                    engine, definition, file, text, keys, clauses.newestBy(), conditions.sourceColumns());
+            String rows = source.rows();
+            // An empty file may lack the columns that the conditions name.
+            MergeClauses applied = source.isEmpty() ? MergeClauses.UPSERT : clauses;
+            if (!source.isEmpty()) {
+                conditions.requireFit(engine, definition, rows);
+            }
             Path staged = engine.scratch().newPath();
             engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
             WrittenFile.finish(staged);
             return driver.upsert(
                     () -> KeyCondition.send(engine, rows, keys, table, definition),
                     staged,
-                    name -> new Work.Upsert(name, names(keys), names(columns), GivenFields.paths(definition.schema())));
+                    name -> new Work.Upsert(
+                            name,
+                            names(keys),
+                            names(source.columns()),
+                            GivenFields.paths(definition.schema()),
+                            applied,
+                            now));
         }
     }
 
-    /** As in SQL, a key with a null in it equals no other. */
-    private static void requireDistinct(Engine engine, String rows, List<Field> keys, Path file) {
-        String shown =
-                Sql.list(keys, key -> Sql.text(key.name() + " = ") + " || " + Sql.name(key.name()) + "::VARCHAR");
-        String duplicates = ("SELECT left(concat_ws(', ', %1$s), 200), min(%2$s), max(%2$s) FROM %3$s"
-                        + " WHERE %4$s GROUP BY %5$s HAVING count(*) > 1 ORDER BY 2 LIMIT 1")
-                .formatted(shown, UpsertRule.ROW_NUMBER, rows, UpsertRule.hasNoNull(keys), Sql.names(keys));
-        engine.forEachRow(duplicates, row -> {
-            throw LedgerlineException.badRequest(
-                    "%s has a duplicate key: rows %s and %s both have %s. Keep one row for each key. Nothing was changed."
-                            .formatted(file, row.getLong(2), row.getLong(3), row.getString(1)));
-        });
+    private static Instant now() {
+        return Instant.now().truncatedTo(ChronoUnit.MICROS);
     }
 
     private static List<String> names(List<Field> columns) {

@@ -13,6 +13,6 @@ interface RowRule {
     /** Given a scan of the files that hold matches, a query for the rows that replace theirs. */
     String replacement(String scan, String matches);
 
-    /** How many rows fewer the replacement has. */
-    long droppedRows(long matchedRows);
+    /** A condition on a row of the matches: whether the replacement leaves that row out. */
+    String dropsMatch();
 }

@@ -26,7 +26,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * One attempt at one task of an upsert or a delete. It first reads only the columns that decide a match, then rewrites
+ * One attempt at one task of a merge, an update or a delete. It first reads only the columns that decide a match, then rewrites
  * the files that hold one.
  *
  * <p>An upsert's new rows are those that no task matched, so its last task inserts them. It learns the other tasks'
@@ -44,10 +44,11 @@ public final class Task {
     private final List<DataFile> added = new ArrayList<>();
     private final List<String> removed = new ArrayList<>();
     private long matchedRows;
+    private long deletedRows;
     private long insertedRows;
 
     /** What a task did, as it notes it for the command's report. */
-    record Counts(long rewrittenFiles, long matchedRows, long insertedRows) {
+    record Counts(long rewrittenFiles, long matchedRows, long deletedRows, long insertedRows) {
         static String noteOf(int task) {
             return "counts-" + task;
         }
@@ -56,6 +57,7 @@ public final class Task {
             return new Counts(
                     rewrittenFiles + other.rewrittenFiles,
                     matchedRows + other.matchedRows,
+                    deletedRows + other.deletedRows,
                     insertedRows + other.insertedRows);
         }
     }
@@ -122,8 +124,10 @@ public final class Task {
             Task task = new Task(engine, table.merge(merge.id()), read, merge.readVersion());
             if (work instanceof Work.Upsert upsert) {
                 task.upsert(upsert, number, merge.tasks());
+            } else if (work instanceof Work.Update update) {
+                task.rewrite(new UpdateRule(engine, table.name(), task.table, update), number);
             } else {
-                task.rewrite(new DeleteRule(engine, table.name(), task.table, (Work.Delete) work), number);
+                task.rewrite(DeleteRule.of(engine, table.name(), task.table, (Work.Delete) work), number);
             }
             task.handIn(number);
         }
@@ -146,7 +150,8 @@ public final class Task {
                 forEachBatch(other, files -> rule.matches(FileScan.withFileNumbers(engine, table, files)));
             }
         }
-        insertedRows = store(FileWriter.requireRows(writer.write(rule.unmatched()), rule.unmatchedRows()));
+        long newRows = rule.skipUnwanted();
+        insertedRows = store(FileWriter.requireRows(writer.write(rule.unmatched()), newRows));
     }
 
     private void rewrite(RowRule rule, int number) {
@@ -163,10 +168,10 @@ public final class Task {
     }
 
     private void rewrite(RowRule rule, List<LocalFile> touched, String matches) {
-        long rows = engine.number("SELECT count(*) FROM " + matches);
-        matchedRows += rows;
-        store(writer.rewrite(
-                touched, rule.droppedRows(rows), scan -> rule.replacement(scan, amongTouchedFiles(matches))));
+        long dropped = engine.number("SELECT count(*) FROM " + matches + " WHERE " + rule.dropsMatch());
+        matchedRows += engine.number("SELECT count(*) FROM " + matches);
+        deletedRows += dropped;
+        store(writer.rewrite(touched, dropped, scan -> rule.replacement(scan, amongTouchedFiles(matches))));
         touched.forEach(file -> removed.add(file.entry().path()));
     }
 
@@ -219,7 +224,9 @@ public final class Task {
     }
 
     private void handIn(int number) {
-        staging.put(Counts.noteOf(number), Json.toBytes(new Counts(removed.size(), matchedRows, insertedRows)));
+        staging.put(
+                Counts.noteOf(number),
+                Json.toBytes(new Counts(removed.size(), matchedRows, deletedRows, insertedRows)));
         merge.putResult(number, Actions.of(added, removed));
     }
 }

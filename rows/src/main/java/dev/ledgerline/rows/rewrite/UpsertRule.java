@@ -18,14 +18,18 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Gives rows the fields that the source row with their key gives, and remembers which source rows have found a match. */
+/** Deletes rows or gives them the fields of the source row with their key, and remembers which source rows have found a match. */
 final class UpsertRule implements RowRule {
     /** The column that numbers the rows of a staged source. */
     static final String ROW_NUMBER = "ledgerline$row";
 
+    private static final String IS_MATCHED = "ledgerline$matched";
+    private static final String IS_DELETED = "ledgerline$deleted";
+
     private final Engine engine;
     private final TableDefinition table;
     private final Work.Upsert work;
+    private final MergeConditions conditions;
     private final String source;
     private final String sameKey;
     private final RoaringBitmap matched = new RoaringBitmap();
@@ -34,9 +38,10 @@ final class UpsertRule implements RowRule {
         this.engine = engine;
         this.table = table;
         this.work = work;
+        conditions = MergeConditions.of(engine, work.clauses(), work.now());
         source = "read_parquet(" + engine.fileList(List.of(sourceFile)) + ", hive_partitioning = false)";
         sameKey = work.keys().stream()
-                .map(key -> "held.%1$s = given.%1$s".formatted(Sql.name(key)))
+                .map(key -> "target.%1$s = source.%1$s".formatted(Sql.name(key)))
                 .collect(Collectors.joining(" AND "));
     }
 
@@ -66,25 +71,44 @@ final class UpsertRule implements RowRule {
         List<Field> keys = table.schema().stream()
                 .filter(column -> work.keys().contains(column.name()))
                 .toList();
-        String pairs = engine.keep("SELECT %s, given.%s FROM (%s) held JOIN (FROM %s WHERE %s) given ON %s"
-                .formatted(FileScan.ROW_ID, ROW_NUMBER, scan, source, hasNoNull(keys), sameKey));
+        String isDeleted = "CASE WHEN %s THEN true WHEN %s THEN false END AS %s"
+                .formatted(conditions.delete().sql(), conditions.update().sql(), IS_DELETED);
+        String pairs =
+                engine.keep("SELECT %s, source.%s, %s FROM (%s) AS target JOIN (FROM %s WHERE %s) AS source ON %s"
+                        .formatted(FileScan.ROW_ID, ROW_NUMBER, isDeleted, scan, source, hasNoNull(keys), sameKey));
         engine.forEachRow("SELECT " + ROW_NUMBER + " FROM " + pairs, row -> matched.add(row.getInt(1)));
+        engine.execute("DELETE FROM %s WHERE %s IS NULL".formatted(pairs, IS_DELETED));
         return pairs;
     }
 
     @Override
     public String replacement(String scan, String matches) {
         String given = "SELECT * FROM %s found JOIN %s USING (%s)".formatted(matches, source, ROW_NUMBER);
-        return "SELECT %s, held.%s FROM (%s) held LEFT JOIN (%s) given USING (%s)"
-                .formatted(Sql.list(table.schema(), this::updated), ExtraFields.COLUMN, scan, given, FileScan.ROW_ID);
+        return "SELECT %s, held.%s FROM (%s) held LEFT JOIN (%s) given USING (%s) WHERE %s IS NOT TRUE"
+                .formatted(
+                        Sql.list(table.schema(), this::updated),
+                        ExtraFields.COLUMN,
+                        scan,
+                        given,
+                        FileScan.ROW_ID,
+                        IS_DELETED);
     }
 
     @Override
-    public long droppedRows(long matchedRows) {
-        return 0;
+    public String dropsMatch() {
+        return IS_DELETED;
     }
 
-    long unmatchedRows() {
+    /** Counts the source rows that are not to be inserted as matched. Returns how many rows are left to insert. */
+    long skipUnwanted() {
+        engine.forEachRow(
+                "SELECT %s FROM (%s) AS source WHERE CASE WHEN %s THEN false ELSE %s IS NOT TRUE END"
+                        .formatted(
+                                ROW_NUMBER,
+                                markedSource(),
+                                IS_MATCHED,
+                                conditions.insert().sql()),
+                row -> matched.add(row.getInt(1)));
         return engine.number("SELECT count(*) FROM " + source) - matched.getLongCardinality();
     }
 
@@ -108,13 +132,17 @@ final class UpsertRule implements RowRule {
 
     /** A query for the source rows that have matched nothing. */
     String unmatched() {
+        return "SELECT %s FROM (%s) WHERE NOT %s"
+                .formatted(Sql.list(table.schema(), this::inserted), markedSource(), IS_MATCHED);
+    }
+
+    private String markedSource() {
         String taken = engine.fill(ROW_NUMBER + " INTEGER", rows -> {
             for (int row : matched) {
                 rows.beginRow().append(row).endRow();
             }
         });
-        return "SELECT %s FROM %s ANTI JOIN %s USING (%s)"
-                .formatted(Sql.list(table.schema(), this::inserted), source, taken, ROW_NUMBER);
+        return "SELECT *, %s IN (FROM %s) AS %s FROM %s".formatted(ROW_NUMBER, taken, IS_MATCHED, source);
     }
 
     private String updated(Field column) {

@@ -12,19 +12,21 @@ import org.jspecify.annotations.Nullable;
 /** What a merge's tasks do to their files. It travels to workers as the merge's {@code work}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = Work.KIND)
 @JsonSubTypes({
-    @JsonSubTypes.Type(value = Work.Upsert.class, name = "upsert"),
+    @JsonSubTypes.Type(value = Work.Upsert.class, name = "merge"),
+    @JsonSubTypes.Type(value = Work.Update.class, name = "update"),
     @JsonSubTypes.Type(value = Work.Delete.class, name = "delete")
 })
 sealed interface Work {
     String KIND = "rows";
     String UPSERT = "merge";
+    String UPDATE = "update";
     String DELETE = "delete";
 
     /** What history calls the commits of such work. */
-    List<String> OPERATIONS = List.of(UPSERT, DELETE);
+    List<String> OPERATIONS = List.of(UPSERT, UPDATE, DELETE);
 
     /**
-     * Updates matched rows and inserts the others.
+     * Changes matched rows and inserts the others, as far as its clauses say.
      *
      * @param source the object that holds the new rows, under the table's folder
      * @param columns those that the source has; a matched row keeps its other values
@@ -34,7 +36,13 @@ sealed interface Work {
             String source,
             List<String> keys,
             List<String> columns,
-            @Nullable List<String> fields) implements Work {}
+            @Nullable List<String> fields,
+            MergeClauses clauses,
+            Instant now)
+            implements Work {}
+
+    /** Sets fields of the rows that match. */
+    record Update(List<Assignment> set, String where, Instant now) implements Work {}
 
     /**
      * Drops the rows that match.

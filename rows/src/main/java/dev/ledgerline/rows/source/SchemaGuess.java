@@ -6,9 +6,12 @@ import dev.ledgerline.api.schema.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Chooses the columns of a new table: their names from the first text file, and their types from every row of all. */
 final class SchemaGuess implements Cells {
@@ -21,9 +24,11 @@ final class SchemaGuess implements Cells {
     private final Map<String, Integer> positions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<String> names = new ArrayList<>();
     private final List<TypeGuess> guesses = new ArrayList<>();
+    private final Predicate<String> isWanted;
     private TextFile file;
 
-    private SchemaGuess(TextFile first) {
+    private SchemaGuess(TextFile first, Predicate<String> isWanted) {
+        this.isWanted = isWanted;
         numbers = new NumberText(first.options);
         times = new TimeText(first.options.dateFormat());
         file = first;
@@ -32,7 +37,7 @@ final class SchemaGuess implements Cells {
     /** @param chosen the types that the user gave, by column name in any letter case */
     static List<Field> of(List<TextFile> files, Map<String, DataType> chosen) {
         TextFile first = files.get(0);
-        SchemaGuess schema = new SchemaGuess(first);
+        SchemaGuess schema = new SchemaGuess(first, name -> true);
         first.read(schema);
         List<String> names = List.copyOf(schema.names);
         if (first instanceof CsvFile csv && csv.mayBeOneColumn) {
@@ -73,6 +78,18 @@ final class SchemaGuess implements Cells {
                             + " Or create the table first, as a nested type requires.");
         }
         return columns;
+    }
+
+    /** Some of a file's columns. One without a value is text. */
+    static List<Field> ofSome(TextFile file, Predicate<String> isWanted) {
+        SchemaGuess schema = new SchemaGuess(file, isWanted);
+        file.read(schema);
+        return IntStream.range(0, schema.names.size())
+                .filter(i -> isWanted.test(schema.names.get(i)))
+                .mapToObj(i -> Field.of(
+                        schema.names.get(i),
+                        Objects.requireNonNullElse(schema.guesses.get(i).type(), DataType.Primitive.STRING)))
+                .toList();
     }
 
     /** A header shows in a name above numbers or dates, or in the user's naming one of its columns. */
@@ -120,7 +137,9 @@ final class SchemaGuess implements Cells {
 
     @Override
     public void value(int column, Object value) {
-        guesses.get(column).see(value);
+        if (isWanted.test(names.get(column))) {
+            guesses.get(column).see(value);
+        }
     }
 
     @Override

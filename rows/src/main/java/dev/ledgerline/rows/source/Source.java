@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +120,23 @@ public record Source(String select, List<Field> columns, Absences absences, List
             throw LedgerlineException.badRequest(file + " is empty, so no table can be created from it.");
         }
         return columns;
+    }
+
+    /** The table with those of the named columns that only the file has, such as the kind of a change. */
+    public static TableDefinition withColumnsOf(
+            Engine engine, TableDefinition table, Path file, TextOptions options, List<String> names) {
+        Predicate<String> isWanted = name -> names.stream().anyMatch(name::equalsIgnoreCase)
+                && find(table, name).isEmpty();
+        if (names.stream().noneMatch(isWanted)) {
+            return table;
+        }
+        FileFormat format = FileFormat.of(file);
+        return table.withColumns(
+                format == FileFormat.PARQUET
+                        ? storedColumns(engine, file).stream()
+                                .filter(column -> isWanted.test(column.name()))
+                                .toList()
+                        : SchemaGuess.ofSome(textFile(file, format, options, name -> find(table, name)), isWanted));
     }
 
     /** The columns of a Parquet file. A text file has none. */

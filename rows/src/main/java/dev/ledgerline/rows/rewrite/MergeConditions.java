@@ -1,0 +1,45 @@
+package dev.ledgerline.rows.rewrite;
+
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.rows.data.FileScan;
+import dev.ledgerline.rows.duck.Engine;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The conditions of {@link MergeClauses}, parsed. */
+record MergeConditions(RowExpression delete, RowExpression update, RowExpression insert) {
+    static final String SOURCE = "source";
+    static final String TARGET = "target";
+    private static final String ROLE = "A merge's condition";
+
+    static MergeConditions of(Engine engine, MergeClauses clauses, Instant now) {
+        RowExpression.stopClock(engine, now);
+        return new MergeConditions(
+                RowExpression.of(engine, clauses.deleteIf(), ROLE),
+                RowExpression.of(engine, clauses.updateIf(), ROLE),
+                RowExpression.of(engine, clauses.insertIf(), ROLE));
+    }
+
+    /** The names that follow {@code source.} in any of them. */
+    List<String> sourceColumns() {
+        return all().flatMap(condition -> condition.names().stream())
+                .filter(parts -> parts.size() > 1 && parts.get(0).equalsIgnoreCase(SOURCE))
+                .map(parts -> parts.get(1))
+                .toList();
+    }
+
+    /** Refuses conditions that make no sense for this table and these source rows. */
+    void requireFit(Engine engine, TableDefinition table, String rows) {
+        all().forEach(condition -> condition.requireSingleColumns(ROLE, List.of(SOURCE, TARGET), table.schema()));
+        engine.columnsOf(
+                "SELECT 1 FROM %1$s AS source, (%2$s) AS target WHERE %3$s OR %4$s UNION ALL SELECT 1 FROM %1$s AS source WHERE %5$s"
+                        .formatted(
+                                rows, FileScan.of(engine, table, List.of()), delete.sql(), update.sql(), insert.sql()),
+                (name, type) -> name);
+    }
+
+    private Stream<RowExpression> all() {
+        return Stream.of(delete, update, insert);
+    }
+}

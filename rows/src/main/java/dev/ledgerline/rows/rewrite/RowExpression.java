@@ -1,0 +1,94 @@
+package dev.ledgerline.rows.rewrite;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Introspection;
+import dev.ledgerline.rows.duck.Sql;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A user's SQL that is known to be one expression, with the same value in every attempt at a task.
+ *
+ * @param sql in parentheses
+ */
+record RowExpression(String sql, JsonNode tree) {
+    /** @param role begins a refusal, as in "The condition" */
+    static RowExpression of(Engine engine, String text, String role) {
+        // The line breaks end a comment. Text that parses both bare and in parentheses is one expression.
+        String sql = "(\n" + text + "\n)";
+        Introspection.parse(engine, "SELECT 1 WHERE " + text);
+        JsonNode tree = Introspection.parse(engine, "SELECT 1 WHERE " + sql);
+        List<String> parts = tree.findValuesAsText("class");
+        if (parts.contains("SUBQUERY") || parts.contains("WINDOW")) {
+            throw LedgerlineException.badRequest(
+                    role + " cannot hold a subquery or a window, because each task sees only its own files. "
+                            + "Query the values first, and list them with IN or merge them.");
+        }
+        requireRepeatable(engine, tree.findValuesAsText("function_name"), role);
+        return new RowExpression(sql, tree);
+    }
+
+    /** Makes {@code now()} and its like mean this instant, whenever a task runs. */
+    static void stopClock(Engine engine, Instant now) {
+        Map.of(
+                        "now", "",
+                        "get_current_timestamp", "",
+                        "transaction_timestamp", "",
+                        "current_localtimestamp", "::TIMESTAMP",
+                        "current_date", "::DATE",
+                        "today", "::DATE")
+                .forEach((function, cast) -> engine.execute("CREATE OR REPLACE TEMP MACRO %s() AS %s::TIMESTAMPTZ%s"
+                        .formatted(Sql.name(function), Sql.text(now.toString()), cast)));
+    }
+
+    /** Whether it takes columns by a pattern, as {@code COLUMNS(*)} does. */
+    boolean hasPattern() {
+        return tree.findValuesAsText("class").contains("STAR");
+    }
+
+    /** The dotted names that it uses, each in its parts. */
+    List<List<String>> names() {
+        List<List<String>> names = new ArrayList<>();
+        for (JsonNode name : tree.findValues("column_names")) {
+            names.add(name.valueStream().map(JsonNode::asText).toList());
+        }
+        return names;
+    }
+
+    /** Refuses patterns, and these tables' rows as a whole, which would show the columns that number the rows. */
+    void requireSingleColumns(String role, List<String> tables, List<Field> columns) {
+        boolean takesRow = tables.stream()
+                .filter(table ->
+                        columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(table)))
+                .anyMatch(this::usesBare);
+        if (takesRow || hasPattern()) {
+            throw LedgerlineException.badRequest(
+                    role + " must name each column that it uses, not a whole row or a pattern.");
+        }
+    }
+
+    /** DuckDB parses {@code name.f()} as a function of the schema {@code name}. */
+    private boolean usesBare(String name) {
+        return names().stream().anyMatch(parts -> parts.size() == 1 && name.equalsIgnoreCase(parts.get(0)))
+                || tree.findValuesAsText("schema").stream().anyMatch(name::equalsIgnoreCase);
+    }
+
+    private static void requireRepeatable(Engine engine, List<String> functions, String role) {
+        if (functions.isEmpty()) {
+            return;
+        }
+        List<String> unstable = engine.list(
+                "SELECT function_name FROM duckdb_functions() WHERE stability = 'VOLATILE' AND function_name IN (%s)"
+                        .formatted(Sql.list(functions, name -> "lower(" + Sql.text(name) + ")")),
+                row -> row.getString(1));
+        if (!unstable.isEmpty()) {
+            throw LedgerlineException.badRequest(
+                    role + " must give the same answer every time, which " + unstable.get(0) + "() does not.");
+        }
+    }
+}
