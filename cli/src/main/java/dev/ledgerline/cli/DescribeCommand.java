@@ -7,6 +7,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.AtOptions;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -32,10 +34,15 @@ final class DescribeCommand extends TableCommand {
     void run(TableClient table) throws IOException {
         TableInfo info = table.describe(at.at());
         IndexReport report = at.at().isNewest() ? table.indexes() : new IndexReport(0, List.of());
+        UpkeepStatus upkeep = at.at().isNewest() ? table.upkeep() : null;
         ObjectNode json = Json.mapper().valueToTree(info);
+        if (upkeep != null) {
+            json.putPOJO("upkeep", upkeep);
+        }
         output.print(
                 json.putPOJO("indexes", report.indexes()),
-                () -> summary(info) + keys(table, info) + "\n" + columns(info) + indexes(report));
+                () -> summary(info, upkeep) + keys(table, info) + packing(upkeep) + "\n" + columns(info)
+                        + indexes(report));
     }
 
     private static String indexes(IndexReport report) {
@@ -53,7 +60,7 @@ final class DescribeCommand extends TableCommand {
         return report.indexes().isEmpty() ? "" : "\n" + indexes;
     }
 
-    private static TextTable summary(TableInfo info) {
+    private static TextTable summary(TableInfo info, @Nullable UpkeepStatus upkeep) {
         TextTable summary = new TextTable()
                 .row("Version", info.version() + ", committed " + info.time())
                 .row("Live files", String.format(Locale.ROOT, "%,d", info.liveFiles()))
@@ -62,6 +69,15 @@ final class DescribeCommand extends TableCommand {
                 .row("Retention", Periods.text(info.retention()))
                 .row("Location", info.location())
                 .row("Sequencer", info.sequencer());
+        if (upkeep != null && upkeep.uncountedFiles() > 0) {
+            summary.row("Size", "being counted; " + Counts.count(upkeep.uncountedFiles(), "file") + " to go");
+        } else if (upkeep != null) {
+            summary.row("Size", Sizes.describe(upkeep.bytes()))
+                    .row("Small files", String.format(Locale.ROOT, "%,d", upkeep.smallFiles()));
+            if (info.definition().hasAutomaticUpkeep()) {
+                summary.row("Backlog", Counts.count(upkeep.backlogFiles(), "file") + " to pack");
+            }
+        }
         if (!info.indexColumns().isEmpty()) {
             summary.row("Index columns", String.join(", ", info.indexColumns()));
         }
@@ -70,6 +86,17 @@ final class DescribeCommand extends TableCommand {
         }
         info.properties().forEach((name, value) -> summary.row("Property", name + "=" + value));
         return info.root() == null ? summary : summary.row("Imported from", info.root());
+    }
+
+    private static String packing(@Nullable UpkeepStatus upkeep) {
+        if (upkeep == null) {
+            return "";
+        } else if (upkeep.backlogFiles() > 0 && !upkeep.hasWorkers()) {
+            return "\nNo worker is running to pack the backlog. Start one with 'ledgerline worker'.\n";
+        }
+        return upkeep.problem() == null
+                ? ""
+                : "\nSome files could not be packed, and will be tried again: " + upkeep.problem() + "\n";
     }
 
     private String keys(TableClient table, TableInfo info) {

@@ -99,9 +99,11 @@ public final class Leader {
         return table.sequencer().term();
     }
 
-    /** A task for a worker. Merges come first, since someone is waiting for them. */
+    /** A task for a worker. Merges come first, since someone is waiting for them, but packing keeps one worker. */
     Optional<Grant> lease() {
-        return merges.lease().or(board()::take);
+        return packer().isOverdue()
+                ? board().take().or(merges::lease)
+                : merges.lease().or(board()::take);
     }
 
     /** Returns whether there is such a task. */

@@ -3,6 +3,7 @@ package dev.ledgerline.core.pack;
 import dev.ledgerline.api.TurnInfo;
 import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.core.job.JobBoard;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
@@ -21,6 +22,10 @@ public final class Packer {
     /** Files that trickle in are left to gather for this long, unless they fill a job. */
     private static final Duration SMALL_JOBS_APART = Duration.ofSeconds(10);
 
+    /** Workers may all be busy with merges, which only get slower while nothing is packed. */
+    private static final Duration OVERDUE_AFTER = Duration.ofSeconds(2);
+
+    private static final Duration OFFERED_FOR = Duration.ofMinutes(1);
     private static final Duration LOOKS_APART = Duration.ofSeconds(1);
     private static final String OWN_TURN = "sequencer";
 
@@ -45,10 +50,32 @@ public final class Packer {
     private long nextSmallJobNanos;
     private boolean hasTurn;
 
-    @SuppressWarnings("ArrayRecordComponent") // Jobs are told apart by their offers.
-    private record Job(JobBoard.Offer<PackJob.Result> offer, int[] sortedHashes) {
+    private final class Job {
+        private final JobBoard.Offer<PackJob.Result> offer;
+        private final int[] sortedHashes;
+        private final long offeredNanos = platform.nanoTime();
+        private volatile boolean wasTaken;
+
+        Job(JobBoard.Offer<PackJob.Result> offer, int[] sortedHashes) {
+            this.offer = offer;
+            this.sortedHashes = sortedHashes;
+        }
+
         boolean has(String path) {
             return Arrays.binarySearch(sortedHashes, path.hashCode()) >= 0;
+        }
+
+        /** How long it has waited for its first worker, or -1 once it has had one. */
+        long waitingNanos() {
+            if (offer.isTaken()) {
+                wasTaken = true;
+            }
+            return wasTaken ? -1 : platform.nanoTime() - offeredNanos;
+        }
+
+        boolean isOpen() {
+            long waiting = waitingNanos();
+            return waiting < 0 ? offer.isWithWorkers() : waiting < OFFERED_FOR.toNanos();
         }
     }
 
@@ -74,7 +101,14 @@ public final class Packer {
     }
 
     public UpkeepStatus status() {
-        return census.totals().toStatus(board.hasWorkers() || !jobs.isEmpty(), problem);
+        return census.totals()
+                .toStatus(board.hasWorkers() || jobs.stream().anyMatch(job -> job.offer.isTaken()), problem);
+    }
+
+    /** Whether the next worker should go to the board before it goes to a merge. */
+    public boolean isOverdue() {
+        return jobs.stream().anyMatch(job -> job.waitingNanos() > OVERDUE_AFTER.toNanos())
+                && jobs.stream().noneMatch(job -> job.offer.isTaken());
     }
 
     /** Whether the table may have a backlog. Otherwise {@link #runDue} has nothing to do until the next commit. */
@@ -121,9 +155,9 @@ public final class Packer {
             PackJob.Result result = null;
             boolean isOver = true;
             try {
-                boolean isWithWorkers = job.offer.isWithWorkers();
+                boolean isOpen = job.isOpen();
                 result = job.offer.result();
-                isOver = result != null || !isWithWorkers;
+                isOver = result != null || !isOpen;
             } finally {
                 if (isOver) {
                     jobs.remove(job);
@@ -158,7 +192,7 @@ public final class Packer {
         if (isCounted && count.due().isEmpty()) {
             settledVersion = count.state().version();
         }
-        if (count.due().isEmpty() || !board.hasWorkers() || contested.isFull() || unfit.isFull()) {
+        if (count.due().isEmpty() || !mayHaveWorkers(count.state()) || contested.isFull() || unfit.isFull()) {
             return false;
         }
         Picker picker = new Picker(table.storage(), count, this::isFree);
@@ -176,6 +210,11 @@ public final class Packer {
         lastPartition = reached;
         nextLookNanos = nowNanos;
         return true;
+    }
+
+    /** Those that get tasks of merges do not ask the board. */
+    private boolean mayHaveWorkers(TableState state) {
+        return board.hasWorkers() || state.merges().stream().anyMatch(Entry.MergeOpened::forWorkers);
     }
 
     private boolean isFree(String path) {

@@ -9,14 +9,17 @@ import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** Work that an operator asks for, and that may take minutes. */
+/** Work that an operator asks for, and that may take minutes, and the routes of packing. */
 record UpkeepRoutes(Tables tables, Admission lanes) {
     List<Route> routes() {
-        return List.of(
+        Stream<Route> onRequest = Stream.of(
                 Route.of("checkpoint", "POST /v1/tables/{table}/checkpoints?full", Role.ADMIN, this::checkpoint),
                 Route.of("verify", "POST /v1/tables/{table}/verify", Role.ADMIN, this::verify),
                 Route.of("vacuum", "POST /v1/tables/{table}/vacuum?dryRun", Role.ADMIN, this::vacuum));
+        return Stream.concat(onRequest, new PackingRoutes(tables, lanes).routes().stream())
+                .toList();
     }
 
     private void checkpoint(Exchange exchange) {

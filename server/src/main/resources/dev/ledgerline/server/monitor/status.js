@@ -12,6 +12,7 @@ import { draw } from "./chart.js";
  *   samples: Sample[]}} Status
  * @typedef {{version: number, liveFiles: number, removalRecords: number, runs: number, lastCheckpoint: number,
  *   sequencer: string}} Table
+ * @typedef {{uncountedFiles: number, bytes: number, smallFiles: number, backlogFiles: number}} Upkeep
  * @typedef {{id: string, state: string, where?: string, readVersion: number, files: number, tasks: number,
  *   missingTasks: number[]}} Merge
  */
@@ -112,16 +113,21 @@ async function showTables() {
 async function rowsOf(name) {
   const path = `/v1/tables/${encodeURIComponent(name)}`;
   try {
-    /** @type {[Table, {merges: Merge[]}]} */
-    const [table, { merges }] = await Promise.all([get(path), get(`${path}/merges`)]);
+    /** @type {[Table, {merges: Merge[]}, Upkeep]} */
+    const [table, { merges }, upkeep] = await Promise.all([get(path), get(`${path}/merges`), get(`${path}/upkeep`)]);
     const figures = [table.version, table.liveFiles, table.removalRecords, table.runs, table.lastCheckpoint];
+    const sizes = [bytes(upkeep.bytes), count(upkeep.smallFiles), count(upkeep.backlogFiles)];
+    const cells = [
+      ...figures.map(numberCell),
+      ...sizes.map((size) => node("td", "number", upkeep.uncountedFiles ? "counting" : size)),
+    ];
     const sequencer = table.sequencer === ownUrl ? "this coordinator" : table.sequencer || "none yet";
     return {
-      table: node("tr", "", node("td", "", name), ...figures.map(numberCell), node("td", "", sequencer)),
+      table: node("tr", "", node("td", "", name), ...cells, node("td", "", sequencer)),
       merges: merges.filter((merge) => merge.state === "open").map((merge) => mergeRow(name, merge)),
     };
   } catch (failure) {
-    const reason = Object.assign(node("td", "trouble", explain(failure)), { colSpan: 6 });
+    const reason = Object.assign(node("td", "trouble", explain(failure)), { colSpan: 9 });
     return { table: node("tr", "", node("td", "", name), reason), merges: [] };
   }
 }
@@ -161,7 +167,7 @@ const figure = (name, value, detail = "") =>
   node("div", "", node("dt", "", name), node("dd", "", value, node("small", "", detail)));
 
 /** @type {(text: string) => HTMLElement} */
-const note = (text) => node("tr", "", Object.assign(node("td", "quiet", text), { colSpan: 7 }));
+const note = (text) => node("tr", "", Object.assign(node("td", "quiet", text), { colSpan: 10 }));
 
 /** @type {(value: number) => HTMLElement} */
 const numberCell = (value) => node("td", "number", count(value));

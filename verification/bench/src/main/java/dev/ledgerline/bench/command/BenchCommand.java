@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             PartCommands.EveryRoute.class,
             RemovalsCommand.class,
             RowsCommand.class,
+            UpkeepCommand.class,
             GrowCommand.class,
             RelayCommand.class,
             FleetCommands.Reset.class,

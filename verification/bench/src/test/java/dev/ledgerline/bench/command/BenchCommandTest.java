@@ -53,6 +53,23 @@ class BenchCommandTest {
     }
 
     @Test
+    void everyVersionHasTheModelsRowsUnderUpkeepAndKills() throws IOException {
+        String report = product.output(
+                "bench",
+                "upkeep",
+                "--seconds=14",
+                "--files-per-second=50",
+                "--target-size=128KiB",
+                "--kill-every=5",
+                "--coordinators=2",
+                "--scratch=" + folder);
+
+        assertThat(report)
+                .contains("Killed: 1 workers, 1 sequencers", "versions were right")
+                .doesNotContain("packing wrote 0.00");
+    }
+
+    @Test
     void theJobReportsOnACopyAndLeavesTheTableAndTheScratchDirectoryAsTheyWere() throws IOException {
         product.output("synth", "shipments", "--store", product.store(), "--files", "20k");
         List<Path> before = files(Path.of(product.store()));
