@@ -37,7 +37,14 @@ public record PackingPolicy(UpkeepSettings settings) {
 
     /** This tier and those of smaller files are to be packed. It is {@link #TIERS} if none is. */
     int firstDueTier(Tiers partition) {
-        return partition.bytes() >= groupBytes() ? 0 : TIERS;
+        if (partition.bytes() >= groupBytes()) {
+            return 0;
+        }
+        int tier = 1;
+        while (tier < TIERS && partition.files().get(tier) < FAN_IN) {
+            tier++;
+        }
+        return tier;
     }
 
     long dueFiles(Tiers partition) {

@@ -14,7 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Chooses the files of one job, and reads only the stretches of runs that hold its partitions. Not thread-safe. */
 final class Picker {
     /** A few seconds of a worker's time, so that a backlog is shared and little is lost with a worker. */
-    static final int JOB_FILES = 1 << 16;
+    static final int JOB_FILES = 4096;
 
     private static final int JOB_PARTITIONS = 64;
 
