@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: Small plans take over half a second. Add a coordinator, or raise --spill-cap so that column indexes fit.
 
+      - alert: LedgerlinePackingBehind
+        expr: ledgerline_table_backlog_files > 100000
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Packing is behind. Add workers, or end the merge or statement that holds the table's files.
+
       - alert: LedgerlineSlowCommits
         expr: >
           histogram_quantile(0.99, sum by (le) (rate(ledgerline_request_duration_seconds_bucket{operation="commit"}[5m]))) > 1
