@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of a table's history.
  *
+ * @param author what the writer called itself
+ * @param token the name of the token that it showed
  * @param dataChange false if the commit only rearranged rows
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -17,6 +19,7 @@ public record CommitInfo(
         Instant time,
         String operation,
         @Nullable String author,
+        @Nullable String token,
         long added,
         long removed,
         boolean dataChange) {}

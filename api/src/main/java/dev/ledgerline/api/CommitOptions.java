@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     them before that, so the sequencer need not look for them
  * @param besideMerges for a packer: the ids of the open merges that it knows to have planned none of its files. Any other
  *     open merge, and any hold, is then a conflict. Null heeds neither
+ * @param sender set by the coordinator that receives the commit. A client does not send it
  */
 public record CommitOptions(
         @Nullable Long version,
@@ -34,10 +35,11 @@ public record CommitOptions(
         @Nullable String fingerprint,
         boolean refuseRemoved,
         @Nullable Position storedAfter,
-        @Nullable List<String> besideMerges) {
+        @Nullable List<String> besideMerges,
+        Sender sender) {
 
-    public static final CommitOptions NONE =
-            new CommitOptions(null, null, null, null, false, null, null, null, null, null, false, null, null);
+    public static final CommitOptions NONE = new CommitOptions(
+            null, null, null, null, false, null, null, null, null, null, false, null, null, Sender.UNKNOWN);
 
     public CommitOptions withVersion(long version) {
         return new CommitOptions(
@@ -53,7 +55,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withIdempotencyKey(@Nullable String idempotencyKey) {
@@ -70,7 +73,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withReadVersion(long readVersion) {
@@ -87,7 +91,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withWhere(@Nullable String where) {
@@ -104,7 +109,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withSerializable(boolean serializable) {
@@ -121,7 +127,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withOperation(@Nullable String operation) {
@@ -138,7 +145,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withAuthor(@Nullable String author) {
@@ -155,7 +163,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withEpoch(String app, long epoch) {
@@ -172,7 +181,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withFingerprint(@Nullable String fingerprint) {
@@ -189,7 +199,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withBesideMerges(List<String> besideMerges) {
@@ -206,7 +217,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withRefuseRemoved(boolean refuseRemoved) {
@@ -223,7 +235,8 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
     }
 
     public CommitOptions withStoredAfter(@Nullable Position storedAfter) {
@@ -240,6 +253,25 @@ public record CommitOptions(
                 fingerprint,
                 refuseRemoved,
                 storedAfter,
-                besideMerges);
+                besideMerges,
+                sender);
+    }
+
+    public CommitOptions withSender(Sender sender) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                fingerprint,
+                refuseRemoved,
+                storedAfter,
+                besideMerges,
+                sender);
     }
 }

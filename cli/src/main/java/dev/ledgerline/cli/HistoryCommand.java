@@ -33,11 +33,17 @@ final class HistoryCommand extends TableCommand {
                         commit.version(),
                         commit.time().truncatedTo(ChronoUnit.MILLIS),
                         commit.operation(),
-                        commit.author(),
+                        writerOf(commit),
                         commit.added(),
                         commit.removed());
             }
             return lines;
         });
+    }
+
+    private static @Nullable String writerOf(CommitInfo commit) {
+        return commit.token() == null
+                ? commit.author()
+                : (commit.author() == null ? "" : commit.author() + " ") + "(token " + commit.token() + ")";
     }
 }

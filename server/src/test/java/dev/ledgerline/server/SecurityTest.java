@@ -21,6 +21,7 @@ class SecurityTest {
             \uFEFF# Saved on Windows.\r
             read  token-that-may-read\r
             \r
+            append token-that-may-append name=a\r
             write token-that-may-write   # ingest\r
             admin token-that-may-admin""";
 
@@ -46,7 +47,7 @@ class SecurityTest {
                     served.send(request, "", "Authorization: Bearer token-that-may-rea")
                             .expect(401);
                 }
-                for (Role role : List.of(Role.READ, Role.WRITE, Role.ADMIN)) {
+                for (Role role : List.of(Role.READ, Role.APPEND, Role.WRITE, Role.ADMIN)) {
                     Reply reply = served.send(request, "", as(role));
                     assertThat(reply.status()).isNotIn(401, 500);
                     assertThat(reply.body().contains("needs a token with the role"))
@@ -71,7 +72,7 @@ class SecurityTest {
                                     route.role() == Role.READ && !route.method().equals("GET"))
                             .map(Route::name)
                             .filter(name -> !name.startsWith("iceberg")))
-                    .containsExactlyInAnyOrder("planByPost", "split", "explain");
+                    .containsExactlyInAnyOrder("planByPost", "split", "explain", "summary");
         }
     }
 

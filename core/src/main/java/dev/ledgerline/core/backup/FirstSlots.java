@@ -97,6 +97,6 @@ final class FirstSlots {
     private Entry commit(long version, long timeMillis, Change change, Map<String, Entry.Epoch> epochs) {
         String key = KeySearch.mint(table.storage().platform());
         return new Entry.Commit(
-                version, timeMillis, OPERATION, null, change, List.of(), key, true, null, null, null, epochs);
+                version, timeMillis, OPERATION, null, null, change, List.of(), key, true, null, null, null, epochs);
     }
 }

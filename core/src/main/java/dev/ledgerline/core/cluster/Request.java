@@ -1,9 +1,9 @@
 package dev.ledgerline.core.cluster;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.KeyProgress;
-import dev.ledgerline.api.Position;
 import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -150,10 +150,10 @@ public sealed interface Request {
         }
     }
 
-    record CommitMerge(RunId id, @Nullable Position storedAfter) implements Request {
+    record CommitMerge(RunId id, CommitOptions stated) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return Answer.of(leader.merges().commit(id, storedAfter));
+            return Answer.of(leader.merges().commit(id, stated));
         }
     }
 

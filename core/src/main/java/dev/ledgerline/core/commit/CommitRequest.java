@@ -2,6 +2,7 @@ package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
@@ -45,7 +46,11 @@ public record CommitRequest(
     private static final Pattern FINGERPRINT = Pattern.compile("\\p{Graph}{1,64}");
 
     public static CommitRequest of(String tableId, Change change, CommitOptions options, Platform platform) {
-
+        if (options.sender().onlyAppends() && !change.removes().isEmpty()) {
+            throw new LedgerlineException(
+                    ErrorCode.FORBIDDEN,
+                    "A commit that removes files needs a token with the role 'write', and this one has 'append'.");
+        }
         requireShort("operation", options.operation());
         requireShort("author", options.author());
         requireShort("app", options.app());

@@ -259,6 +259,7 @@ public final class Committer {
                     timeMillis,
                     request.operation(),
                     options.author(),
+                    options.sender().token(),
                     change,
                     resolution.killedIn(draft.files()),
                     request.key(),
@@ -307,7 +308,6 @@ public final class Committer {
             change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
             request.requireUndisturbing(draft);
-            request.requireUndisturbing(draft);
             if (options.app() != null
                     && draft.epochs().size() >= MAX_APPS
                     && !draft.epochs().containsKey(options.app())) {
@@ -316,6 +316,10 @@ public final class Committer {
             String objection = vacuumed.objectionIn(draft);
             if (objection != null) {
                 throw conflict(objection, draft);
+            }
+            if (options.sender().onlyAppends() && liveAdds(draft) > 0) {
+                throw conflict(
+                        "This token may add only new paths, and " + liveAdds(draft) + " of these are live.", draft);
             }
             resolution.requireNoneRevived(draft.files(), removalsToAvoid(draft), draft.version());
             if (draft.definition().root() != null) {
@@ -371,9 +375,6 @@ public final class Committer {
                 wider = wider.gaining(how.addColumns(), draft.id());
             }
             // These may name a new column.
-
-            if (!how.addColumns().isEmpty()) {}
-            // These may name a new column.
             if (!how.properties().isEmpty()) {
                 wider = wider.withProperties(how.properties());
             }
@@ -414,7 +415,9 @@ public final class Committer {
 
         /** Expired records count too, since their files are in the store until vacuum drops both. */
         private List<RunRef> removalsToAvoid(TableState state) {
-            return options.refuseRemoved() ? DatedRun.refs(state.layout().removals()) : List.of();
+            return options.refuseRemoved() || options.sender().onlyAppends()
+                    ? DatedRun.refs(state.layout().removals())
+                    : List.of();
         }
 
         private LedgerlineException conflict(String reason, TableState draft) {

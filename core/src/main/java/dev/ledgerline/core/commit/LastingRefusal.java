@@ -60,8 +60,9 @@ final class LastingRefusal {
                 options.app(),
                 options.fingerprint() == null ? options.epoch() : options.epoch() + " " + options.fingerprint(),
                 options.refuseRemoved()));
-        return KeySearch.hash("refused:" + new String(meaning, StandardCharsets.UTF_8)
-                + Objects.toString(options.besideMerges(), ""));
+        return KeySearch.hash(
+                "refused:" + new String(meaning, StandardCharsets.UTF_8) + Objects.toString(options.besideMerges(), "")
+                        + (options.sender().onlyAppends() ? " append" : ""));
     }
 
     /** Null unless the request has been refused by {@code state}. */

@@ -198,6 +198,7 @@ final class Restore implements Proposal {
                 timeMillis,
                 request.operation(),
                 request.options().author(),
+                request.options().sender().token(),
                 change,
                 knowsKilledIn(draft) ? killed : undo.killedIn(draft.files()),
                 request.key(),

@@ -73,6 +73,7 @@ final class Entries {
                 old.timeMillis(),
                 old.operation(),
                 old.author(),
+                null,
                 old.change(),
                 old.killed().stream()
                         .map(rows -> new Rows(rows.run(), rows.rows()))

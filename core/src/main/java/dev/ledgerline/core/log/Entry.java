@@ -80,6 +80,7 @@ public sealed interface Entry {
     /**
      * A version.
      *
+     * @param token the name of the token that its writer showed
      * @param change what the version means: a replay of these alone gives the live files
      * @param killed where the sequencer found the rows that the change ends; saves others the look-up
      * @param key the hash of its idempotency key
@@ -94,6 +95,7 @@ public sealed interface Entry {
             @Tag("t") long timeMillis,
             @Tag("o") String operation,
             @Tag("a") @Nullable String author,
+            @Tag("u") @Nullable String token,
             @Tag("c") Change change,
             @Tag("x") List<Rows> killed,
             @Tag("k") String key,
@@ -109,6 +111,7 @@ public sealed interface Entry {
                     Instant.ofEpochMilli(timeMillis),
                     operation,
                     author,
+                    token,
                     change.addCount(),
                     change.removeCount(),
                     change.dataChange());

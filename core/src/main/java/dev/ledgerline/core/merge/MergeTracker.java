@@ -6,7 +6,6 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
-import dev.ledgerline.api.Position;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
 import dev.ledgerline.core.commit.KeySearch;
@@ -138,10 +137,10 @@ public final class MergeTracker {
         });
     }
 
-    public long commit(RunId id, @Nullable Position storedAfter) {
+    public long commit(RunId id, CommitOptions stated) {
         TableState state = stateFor(id);
         Optional<Entry.MergeOpened> open = state.merge(id);
-        return open.isPresent() ? watch(open.get()).commit(storedAfter) : requireCommitted(state, id);
+        return open.isPresent() ? watch(open.get()).commit(stated) : requireCommitted(state, id);
     }
 
     /** A task of the oldest merge that has one for a worker. */
@@ -303,7 +302,7 @@ public final class MergeTracker {
             return results;
         }
 
-        long commit(@Nullable Position storedAfter) {
+        long commit(CommitOptions stated) {
             LockWaits.await(checking, "checking or committing this merge");
             return whileChecking(() -> {
                 TableState state = table.current();
@@ -312,9 +311,7 @@ public final class MergeTracker {
                 }
                 Results.Whole whole = results().finish(state.version());
                 MergeRequest request = objects.plan().request();
-                CommitOptions options = CommitOptions.NONE
-                        .withReadVersion(merge.readVersion())
-                        .withStoredAfter(storedAfter)
+                CommitOptions options = stated.withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
                         .withAuthor(request.author());
                 CommitRequest commit = CommitRequest.ofMerge(state.id(), whole.change(), options, merge.id());

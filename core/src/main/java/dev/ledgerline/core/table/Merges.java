@@ -5,7 +5,6 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
-import dev.ledgerline.api.Position;
 import dev.ledgerline.core.cluster.AgeCheck;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
@@ -234,13 +233,13 @@ public final class Merges {
 
     /** Commits all results as one version. A repeat gives the same version. */
     public long commit(String id) {
-        return commit(id, null);
+        return commit(id, CommitOptions.NONE);
     }
 
-    /** The same, stating {@link CommitOptions#storedAfter} for the files of all results. */
-    public long commit(String id, @Nullable Position storedAfter) {
+    /** The same, with a sender, and a {@link CommitOptions#storedAfter} for the files of all results. */
+    public long commit(String id, CommitOptions stated) {
         table.current();
-        return router.begin(new Request.CommitMerge(parse(id), storedAfter), AgeCheck.NONE, table.pin())
+        return router.begin(new Request.CommitMerge(parse(id), stated), AgeCheck.NONE, table.pin())
                 .finish()
                 .number();
     }

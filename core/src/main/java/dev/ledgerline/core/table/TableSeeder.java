@@ -72,6 +72,7 @@ public final class TableSeeder {
                         Math.max(clock.nowMillis, draft.timeMillis()),
                         "commit",
                         null,
+                        null,
                         change,
                         killed,
                         request.key(),

@@ -116,7 +116,7 @@ class ForgottenPathsTest {
         List<StoreStep> steps = node.store.recordSteps();
 
         other.send(Edit.add("m-5", 1), CommitOptions.NONE.withStoredAfter(start));
-        other.table().merges().commit(merge, start);
+        other.table().merges().commit(merge, CommitOptions.NONE.withStoredAfter(start));
 
         assertThat(node.files(At.newest())).containsKeys("m-5", "m-6");
         assertThat(steps).noneMatch(step -> step.name().startsWith("t/m-"));
@@ -130,7 +130,9 @@ class ForgottenPathsTest {
         String merge = other.table().merges().open(MergeRequest.of(null, 1)).id();
         other.handIn(merge, 0, Edit.add("m", 1));
 
-        assertRefused(ErrorCode.CONFLICT, () -> other.table().merges().commit(merge, start));
+        assertRefused(
+                ErrorCode.CONFLICT,
+                () -> other.table().merges().commit(merge, CommitOptions.NONE.withStoredAfter(start)));
     }
 
     @Test

@@ -200,6 +200,7 @@ class ReadBackTest {
                 base.timeMillis(),
                 "test",
                 author,
+                null,
                 new Change(List.of(), List.of(), false, 0),
                 List.of(),
                 String.format(Locale.ROOT, "%032x", version),

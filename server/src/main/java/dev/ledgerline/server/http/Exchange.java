@@ -62,6 +62,7 @@ public final class Exchange implements Caller {
     private final Trace trace = new Trace(System::nanoTime);
     private String operation = "unknown";
     private String kind = "";
+    private Access access = Access.FULL;
     private Parameters path = Parameters.NONE;
     private Parameters query = Parameters.NONE;
     private Runnable beforeSuccess = () -> {};
@@ -86,6 +87,7 @@ public final class Exchange implements Caller {
 
     void bind(Router.Match match) {
         path = new Parameters(match.pathValues());
+        access.requireReach(match.route(), table());
         query = Parameters.ofQuery(request, match.route().parameters());
         steps.bind(match.route());
     }
@@ -117,6 +119,15 @@ public final class Exchange implements Caller {
     /** Keeps a request that takes seconds by its nature out of the latencies of its small kin. */
     public void countAsLarge() {
         operation += operation.endsWith(LARGE) ? "" : LARGE;
+    }
+
+    /** What the request's token allows. */
+    public Access access() {
+        return access;
+    }
+
+    public void limitTo(Access access) {
+        this.access = access;
     }
 
     public Parameters path() {

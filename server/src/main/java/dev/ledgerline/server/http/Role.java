@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Role {
     ANYONE,
     READ,
+    APPEND,
     WRITE,
     ADMIN;
 

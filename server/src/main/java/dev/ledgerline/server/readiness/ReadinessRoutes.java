@@ -20,7 +20,7 @@ public record ReadinessRoutes(Ledger ledger, Readiness readiness, PlanSamples sa
         return List.of(
                 Route.of("health", "GET /health", Role.ANYONE, this::health),
                 Route.of("ready", "GET /ready", Role.ANYONE, this::ready),
-                Route.of("members", "GET /v1/members", Role.READ, this::members),
+                Route.of("members", "GET /v1/members", Role.READ, this::members).forAnyTable(),
                 Route.of(
                         "peerPlans",
                         "GET " + WarmUp.SAMPLES,

@@ -29,7 +29,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
 
     List<Route> routes() {
         return List.of(
-                Route.of("commit", "POST /v1/tables/{table}/commits" + OPTIONS, Role.WRITE, this::commit),
+                Route.of("commit", "POST /v1/tables/{table}/commits" + OPTIONS, Role.APPEND, this::commit),
                 Route.of(
                         "restore",
                         "POST /v1/tables/{table}/restore?version&operation&author",
@@ -106,7 +106,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalText("fingerprint"),
                 query.flag("refuseRemoved"),
                 Tables.storedAfter(exchange),
-                query.optionalNames("besideMerges"));
+                query.optionalNames("besideMerges"),
+                exchange.access().sender());
     }
 
     static @Nullable String keyOf(Exchange exchange) {

@@ -1,8 +1,8 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeRequest;
-import dev.ledgerline.api.Position;
 import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.table.Merges;
 import dev.ledgerline.core.table.Table;
@@ -75,10 +75,12 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     }
 
     private void commit(Exchange exchange) {
-        Position storedAfter = Tables.storedAfter(exchange);
+        CommitOptions stated = CommitOptions.NONE
+                .withStoredAfter(Tables.storedAfter(exchange))
+                .withSender(exchange.access().sender());
         exchange.runIn(
                 lanes.heavy(),
-                () -> Tables.sendVersion(exchange, 200, merges(exchange).commit(id(exchange), storedAfter)));
+                () -> Tables.sendVersion(exchange, 200, merges(exchange).commit(id(exchange), stated)));
     }
 
     /** Hundreds of workers ask at the same moment, and analysts must not queue behind them. */

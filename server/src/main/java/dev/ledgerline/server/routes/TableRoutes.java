@@ -17,7 +17,8 @@ import java.util.Map;
 record TableRoutes(Tables tables, Admission lanes) {
     List<Route> routes() {
         return List.of(
-                Route.of("listTables", "GET /v1/tables?name", Role.READ, this::list),
+                Route.of("listTables", "GET /v1/tables?name", Role.READ, this::list)
+                        .forAnyTable(),
                 Route.of("describeTable", "GET /v1/tables/{table}?version&timestamp", Role.READ, this::describe),
                 Route.of("keyProgress", "GET /v1/tables/{table}/keys", Role.READ, this::keyProgress),
                 Route.of("describeIndexes", "GET /v1/tables/{table}/indexes", Role.READ, this::indexes),
@@ -31,7 +32,11 @@ record TableRoutes(Tables tables, Admission lanes) {
         exchange.runIn(lanes.reads(), () -> {
             List<String> names =
                     name == null ? tables.ledger().tables() : tables.ledger().tablesNamed(name);
-            exchange.sendJson(200, Map.of("tables", names));
+            exchange.sendJson(
+                    200,
+                    Map.of(
+                            "tables",
+                            names.stream().filter(exchange.access()::covers).toList()));
         });
     }
 
@@ -65,7 +70,9 @@ record TableRoutes(Tables tables, Admission lanes) {
     private void alter(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), TableChange.class, change -> {
             change.addColumns().forEach(TableRoutes::requireNullable);
-            CommitOptions options = CommitOptions.NONE.withIdempotencyKey(CommitRoutes.keyOf(exchange));
+            CommitOptions options = CommitOptions.NONE
+                    .withIdempotencyKey(CommitRoutes.keyOf(exchange))
+                    .withSender(exchange.access().sender());
             Tables.sendVersion(exchange, 200, tables.open(exchange).alter(change, options));
         });
     }

@@ -2,6 +2,7 @@ package dev.ledgerline.server.security;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.server.http.Access;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
 import java.util.Arrays;
@@ -38,7 +39,8 @@ public final class Guard {
     public void check(Exchange exchange, Role needed) {
         refuseWebPages(exchange, needed);
         if (tokens != null && needed != Role.ANYONE) {
-            Role role = authenticate(tokens, exchange.header("Authorization"));
+            exchange.limitTo(authenticate(tokens, exchange.header("Authorization")));
+            Role role = exchange.access().role();
             if (!role.includes(needed)) {
                 throw forbidden("This needs a token with the role '" + needed + "', and this one has '" + role + "'.");
             }
@@ -70,20 +72,22 @@ public final class Guard {
         return ownHosts.contains(host) || LOOPBACK.matcher(host).matches();
     }
 
-    private static Role authenticate(Tokens tokens, @Nullable String authorization) {
+    private static Access authenticate(Tokens tokens, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new LedgerlineException(
                     ErrorCode.UNAUTHORIZED,
                     "A token is needed. Send 'Authorization: Bearer TOKEN', or set LEDGERLINE_TOKEN for the command line.");
         }
         String shown = authorization.substring(BEARER.length()).strip();
-        Role role = tokens.roleOf(shown);
-        if (role != null) {
-            return role;
+        Access access = tokens.accessOf(shown);
+        if (access != null) {
+            return access;
         }
         // Another coordinator shows several admin tokens.
-        if (Arrays.stream(shown.split(" ", Tokens.MOST_SHOWN)).anyMatch(token -> tokens.roleOf(token) == Role.ADMIN)) {
-            return Role.ADMIN;
+        if (Arrays.stream(shown.split(" ", Tokens.MOST_SHOWN))
+                .map(tokens::accessOf)
+                .anyMatch(one -> one != null && one.role() == Role.ADMIN)) {
+            return Access.FULL;
         }
         throw new LedgerlineException(ErrorCode.UNAUTHORIZED, "The token is not in this coordinator's token file.");
     }

@@ -1,6 +1,7 @@
 package dev.ledgerline.server.security;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.server.http.Access;
 import dev.ledgerline.server.http.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The bearer tokens in a file of {@code read|write|admin TOKEN} lines. No message ever quotes a line of it.
+ * The bearer tokens in a file of {@code ROLE TOKEN [name=NAME] [tables=A,B]} lines. No message ever quotes a line of it.
  * Thread-safe.
  */
 public final class Tokens {
@@ -31,8 +32,10 @@ public final class Tokens {
     /** {@link #MOST_SHOWN} of them must fit in the head of a call to another coordinator. */
     private static final int MAX_ADMIN_LENGTH = 7_000;
 
-    private static final Pattern LINE =
-            Pattern.compile("(?i)(read|write|admin)\\s+([\\p{Graph}&&[^#]]{" + MIN_LENGTH + ",})(\\s+#.*)?");
+    private static final Pattern LINE = Pattern.compile(
+            "(?i)(read|append|write|admin)\\s+([\\p{Graph}&&[^#]]{" + MIN_LENGTH + ",})((?:\\s+[^\\s#]+)*+)(\\s+#.*)?");
+    private static final Pattern NAME = Pattern.compile("name=[\\w.@-]{1,64}");
+    private static final Pattern TABLES = Pattern.compile("tables=[\\w.-]+\\*?(,[\\w.-]+\\*?)*+");
 
     private final Path file;
     private volatile List<Token> tokens;
@@ -44,17 +47,18 @@ public final class Tokens {
         this.tokens = read();
     }
 
-    /** The role of this token, or null. The time that it takes does not depend on how much of a guess is right. */
+    /** What this token allows, or null. The time that it takes does not depend on how much of a guess is right. */
     @Nullable
-    Role roleOf(String presented) {
+    Access accessOf(String presented) {
         byte[] bytes = presented.getBytes(StandardCharsets.UTF_8);
-        Role role = null;
+        Access access = null;
         for (Token token : tokens) {
-            if (MessageDigest.isEqual(bytes, token.bytes) && (role == null || token.role.includes(role))) {
-                role = token.role;
+            if (MessageDigest.isEqual(bytes, token.bytes)
+                    && (access == null || token.access.role().includes(access.role()))) {
+                access = token.access;
             }
         }
-        return role;
+        return access;
     }
 
     /** What this coordinator shows to the others: the file's first admin tokens, of which they need to know one. */
@@ -94,7 +98,12 @@ public final class Tokens {
         for (int i = 0; i < lines.size(); i++) {
             String line = lines.get(i).strip();
             if (!line.isEmpty() && !line.startsWith("#")) {
-                found.add(parse(line, i + 1));
+                Token token = parse(line, i + 1);
+                if (found.stream().anyMatch(token::contradicts)) {
+                    throw LedgerlineException.badRequest("Line " + (i + 1) + " of " + file
+                            + " repeats a token with other tables. Give each line a token of its own.");
+                }
+                found.add(token);
             }
         }
         if (found.stream().noneMatch(Token::isAdmin)) {
@@ -107,35 +116,58 @@ public final class Tokens {
     private Token parse(String line, int number) {
         Matcher words = LINE.matcher(line);
         if (!words.matches()) {
-            throw LedgerlineException.badRequest(
-                    "Line " + number + " of " + file + " must be read, write or admin, then" + " a token of at least "
-                            + MIN_LENGTH + " characters. `openssl rand -hex 32` makes one.");
+            throw LedgerlineException.badRequest("Line " + number + " of " + file
+                    + " must be read, append, write or admin, then a token of at least " + MIN_LENGTH
+                    + " characters. `openssl rand -hex 32` makes one.");
         }
         Role role = Role.valueOf(words.group(1).toUpperCase(Locale.ROOT));
         if (role == Role.ADMIN && words.group(2).length() > MAX_ADMIN_LENGTH) {
             throw LedgerlineException.badRequest("Line " + number + " of " + file + ": an admin token may have at most "
                     + MAX_ADMIN_LENGTH + " characters.");
         }
-        return new Token(role, words.group(2).getBytes(StandardCharsets.UTF_8));
+        return new Token(accessOf(role, words.group(3), number), words.group(2).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private Access accessOf(Role role, String options, int line) {
+        String name = null;
+        List<String> tables = null;
+        for (String option : options.isEmpty() ? new String[0] : options.strip().split("\\s+", -1)) {
+            String value = option.substring(option.indexOf('=') + 1);
+            if (name == null && NAME.matcher(option).matches()) {
+                name = value;
+            } else if (tables == null
+                    && role != Role.ADMIN
+                    && TABLES.matcher(option).matches()) {
+                tables = List.of(value.split(",", -1));
+            } else {
+                throw LedgerlineException.badRequest("Line " + line + " of " + file + ": after the token may come"
+                        + " name=NAME and, unless it is an admin's, tables=A,B,PREFIX*. Neither holds a space.");
+            }
+        }
+        return new Access(role, name, tables == null ? Access.ALL_TABLES : tables);
     }
 
     /** Not a record, whose {@code toString} could carry the secret into a log. */
     private static final class Token {
-        final Role role;
+        final Access access;
         final byte[] bytes;
 
-        Token(Role role, byte[] bytes) {
-            this.role = role;
+        Token(Access access, byte[] bytes) {
+            this.access = access;
             this.bytes = bytes;
         }
 
+        boolean contradicts(Token other) {
+            return Arrays.equals(bytes, other.bytes) && !access.tables().equals(other.access.tables());
+        }
+
         boolean isAdmin() {
-            return role == Role.ADMIN;
+            return access.role() == Role.ADMIN;
         }
 
         @Override
         public boolean equals(Object other) {
-            return other instanceof Token token && role == token.role && Arrays.equals(bytes, token.bytes);
+            return other instanceof Token token && access.equals(token.access) && Arrays.equals(bytes, token.bytes);
         }
 
         @Override

@@ -1,0 +1,128 @@
+package dev.ledgerline.server;
+
+import static dev.ledgerline.server.Served.adds;
+import static dev.ledgerline.server.Served.path;
+import static dev.ledgerline.server.Served.remove;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.server.http.Role;
+import dev.ledgerline.server.http.Route;
+import dev.ledgerline.server.security.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LimitedTokensTest {
+    private static final String TOKENS = """
+            admin  the-token-of-an-admin name=ops
+            write  the-token-of-a-writer tables=events,eu_* name=nightly # corrections
+            append the-token-of-an-ingest name=ingest tables=events
+            """;
+    private static final String ADMIN = "Authorization: Bearer the-token-of-an-admin";
+    private static final String WRITER = "Authorization: Bearer the-token-of-a-writer";
+    private static final String INGEST = "Authorization: Bearer the-token-of-an-ingest";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void noRouteShowsOrChangesAnotherTable() throws IOException {
+        try (Served served = serve()) {
+            served.create("events_hr", ADMIN);
+            served.get(served.create("eu_west", ADMIN), WRITER).expect(200);
+
+            for (Route route : served.coordinator().routes()) {
+                String path = route.path().replace("{table}", "events_hr").replace("{namespace}", "default");
+                Reply reply = served.send(route.method() + " " + path.replaceAll("\\{\\w+}", "0"), "", WRITER);
+                if (route.servesAnyTable()) {
+                    assertThat(reply.expect(200).body()).as(path).doesNotContain("events_hr");
+                } else if (route.role() != Role.ANYONE) {
+                    assertThat(reply.status()).as(path).isEqualTo(403);
+                }
+            }
+            assertThat(served.get("/v1/tables", WRITER).body()).contains("eu_west");
+            served.get("/iceberg/v1/config", WRITER).expect(200);
+            served.get("/iceberg/v1/namespaces/default/tables/eu_west@0", WRITER)
+                    .expect(200);
+        }
+    }
+
+    @Test
+    void anAppendTokenAddsOnlyNewPathsAlsoThroughAFollower() throws IOException {
+        try (Served sequencer = serve();
+                Served follower = serve()) {
+            String table = sequencer.create("events", ADMIN);
+            String commit = "POST " + table + "/commits";
+            assertThat(follower.commit(table, adds(0, 2), INGEST, "Idempotency-Key: k"))
+                    .isOne();
+            assertThat(follower.commit(table, adds(0, 2), INGEST, "Idempotency-Key: k"))
+                    .isOne();
+            follower.commit(table, remove(path(1)), WRITER);
+
+            assertThat(follower.send(commit, remove(path(0)), INGEST).problem(403, "forbidden"))
+                    .contains("removes");
+            assertThat(follower.send(commit, adds(0, 1), INGEST).problem(409, "conflict"))
+                    .contains("only new paths");
+            assertThat(follower.send(commit, adds(1, 3), INGEST).problem(409, "conflict"))
+                    .contains("removed");
+            assertThat(sequencer.get(table + "/files", INGEST).paths()).containsExactly(path(0));
+        }
+    }
+
+    @Test
+    void theHistoryNamesTheTokenWhateverTheAuthorSays() throws IOException {
+        try (Served sequencer = serve();
+                Served follower = serve()) {
+            String table = sequencer.create("events", ADMIN);
+            follower.send("POST " + table + "/commits?author=ops", adds(0, 1), INGEST)
+                    .expect(200);
+            String merge = table + "/merges/"
+                    + follower.send("POST " + table + "/merges", "{\"tasks\":1}", WRITER)
+                            .expect(201)
+                            .json()
+                            .get("id")
+                            .asText();
+            follower.send("PUT " + merge + "/tasks/0/result", remove(path(0)), WRITER);
+            follower.send("POST " + merge + "/commit", "", WRITER).expect(200);
+            follower.send("PATCH " + table, "{\"retention\":\"P8D\"}", ADMIN).expect(200);
+            follower.send("POST " + table + "/restore", "{\"version\":0}", ADMIN)
+                    .expect(200);
+        }
+        try (Served fresh = serve()) {
+            assertThat(fresh.get("/v1/tables/events/history", INGEST).json().findValuesAsText("token"))
+                    .containsExactly("ops", "ops", "nightly", "ingest");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "read a-secret-of-some-length table=events",
+                "read a-secret-of-some-length tables=",
+                "read a-secret-of-some-length tables=a, b",
+                "read a-secret-of-some-length tables=*a",
+                "read a-secret-of-some-length tables=a tables=b",
+                "admin a-secret-of-some-length tables=a",
+                "read the-token-of-a-writer"
+            })
+    void aLimitThatIsNotUnderstoodIsRefused(String line) throws IOException {
+        Path file = Files.writeString(folder.resolve("tokens"), TOKENS + line);
+
+        assertThatThrownBy(() -> new Tokens(file))
+                .hasMessageContaining("Line 4")
+                .hasMessageNotContaining("secret");
+    }
+
+    private Served serve() throws IOException {
+        Path file = folder.resolve("tokens");
+        if (!Files.exists(file)) {
+            Files.writeString(file, TOKENS);
+        }
+        return new Served(folder, config -> config.withTokenFile(file));
+    }
+}
