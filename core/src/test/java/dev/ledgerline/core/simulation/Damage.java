@@ -11,10 +11,13 @@ import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Spoils objects that checkpoints and compactions wrote, for as long as there is a way around them. */
@@ -25,10 +28,12 @@ final class Damage {
     private final MemoryStore objects;
     private final List<String> rebuildable = new ArrayList<>();
     private final Set<String> spoiled = new HashSet<>();
-    private final Set<String> deleted = new HashSet<>();
+    private final Map<String, Deleted> deleted = new HashMap<>();
     private final Set<String> neededByFloor = new HashSet<>();
     private final Set<List<Object>> creating = new HashSet<>();
     private long createdSlot;
+
+    private record Deleted(String name, ByteBuffer content) {}
 
     Damage(World world) {
         this.world = world;
@@ -87,8 +92,8 @@ final class Damage {
         world.scheduler.note("spoils " + name);
         switch (world.random.nextInt(3)) {
             case 0 -> {
+                deleted.put(victim, new Deleted(name, ByteBuffer.wrap(objects.read(name))));
                 objects.delete(names);
-                deleted.add(victim);
             }
             case 1 -> objects.truncate(name, offset);
             default -> objects.flipBit(name, offset);
@@ -106,11 +111,15 @@ final class Damage {
         assertThat(neededBy(rootName)).as("what the announced floor needs").noneMatch(this::isSpoiled);
     }
 
-    /** A later term may write a deleted root again. It is then whole, and what it names is checked like any other's. */
+    /**
+     * A write that lands twice can bring a deleted object back, byte for byte. And a later term may write a deleted root
+     * anew. What that names is checked like any other's.
+     */
     private boolean isSpoiled(String victim) {
-        boolean isWrittenAgain = victim.startsWith("checkpoints/")
-                && deleted.contains(victim)
-                && objects.size(world.truth.folder() + victim) >= 0;
+        Deleted gone = deleted.get(victim);
+        byte[] now = gone == null ? null : objects.read(gone.name);
+        boolean isWrittenAgain =
+                now != null && (victim.startsWith("checkpoints/") || gone.content.equals(ByteBuffer.wrap(now)));
         return spoiled.contains(victim) && !isWrittenAgain;
     }
 
