@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.Store;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -54,6 +55,11 @@ public record FileBytes(String name, long size, Ranges ranges) {
                 throw new LedgerlineException(ErrorCode.INTERNAL, "Cannot read " + name + ": " + e.getMessage(), e);
             }
         });
+    }
+
+    /** All of a file of under 2 GiB. */
+    public InputStream stream() {
+        return new RangeStream(this, 0, Math.toIntExact(size));
     }
 
     byte[] read(long position, int length) {

@@ -3,6 +3,8 @@ package dev.ledgerline.parquet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.core.run.LittleEndian;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -51,6 +53,11 @@ final class FooterParser {
 
     /** The places of those where such a chunk has bounds all the same. */
     private final BitSet boundedNulls = new BitSet();
+
+    /** The places of the leaves that may hold a value which is no byte, and no short. */
+    private final BitSet beyondBytes = new BitSet();
+
+    private final BitSet beyondShorts = new BitSet();
 
     private String createdBy = "";
     private long records = -1;
@@ -120,7 +127,14 @@ final class FooterParser {
     StoredFooter footer() {
         Set<String> doubted =
                 filterable(doubtedNulls()).map(leaf -> leaf.path.get(0)).collect(Collectors.toSet());
-        return new StoredFooter(schema, records, Origin.of(createdBy, metadata, false), doubted, nullDictionaries());
+        Origin origin = Origin.of(createdBy, metadata, false);
+        return new StoredFooter(
+                schema,
+                records,
+                origin,
+                doubted,
+                nullDictionaries(),
+                origin.hasReliableStatistics() ? narrowIntegers() : Map.of());
     }
 
     /** For those who read the file with DuckDB. Without column orders, the meaning of bounds is undefined. */
@@ -134,6 +148,24 @@ final class FooterParser {
     /** Some writers state another total. */
     long rowsInGroups() {
         return rowsInGroups;
+    }
+
+    private Map<Integer, Primitive> narrowIntegers() {
+        Map<Integer, Primitive> narrow = new HashMap<>();
+        for (int place = beyondShorts.nextClearBit(0);
+                place < leaves.size();
+                place = beyondShorts.nextClearBit(place + 1)) {
+            if (leaves.get(place).type == Type.INT32) {
+                narrow.put(place, beyondBytes.get(place) ? Primitive.SHORT : Primitive.BYTE);
+            }
+        }
+        return narrow;
+    }
+
+    private void noteWidth(int place, byte @Nullable [] bound) {
+        int value = bound == null || bound.length != Integer.BYTES ? Integer.MAX_VALUE : LittleEndian.getInt(bound, 0);
+        beyondBytes.set(place, beyondBytes.get(place) || value != (byte) value);
+        beyondShorts.set(place, beyondShorts.get(place) || value != (short) value);
     }
 
     private BitSet doubtedNulls() {
@@ -245,6 +277,9 @@ final class FooterParser {
             if (StoredChunk.hasBounds(chunk)) {
                 boundedNulls.set(place);
             }
+        } else if (leaf.type == Type.INT32) {
+            noteWidth(place, statistics == null ? null : statistics.getMin_value());
+            noteWidth(place, statistics == null ? null : statistics.getMax_value());
         }
         if (obstacle == null && parsed.obstacle() != null) {
             obstacle = "the column '%s' has %s, which cannot be read for its type."

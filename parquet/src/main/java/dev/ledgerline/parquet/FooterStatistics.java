@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,17 +59,39 @@ public final class FooterStatistics {
     }
 
     public Described read(Path path, String name) {
-        Map<Leaf, ColumnBounds> columns = new TreeMap<>(Comparator.comparingInt(Leaf::ordinal));
-        ParquetFile file = ParquetFile.open(path, name, column -> true, chunk -> {
+        Gathering gathered = gather(leaf -> boundsShowNaN);
+        ParquetFile file = ParquetFile.open(path, name, column -> true, gathered);
+        return new Described(file, gathered.finish(file.rows()));
+    }
+
+    /** @param hidesNoNaN whether a leaf's maximum can be believed without a count of NaN */
+    Gathering gather(Predicate<Leaf> hidesNoNaN) {
+        return new Gathering(hidesNoNaN);
+    }
+
+    /** Takes the chunks of one file. Not thread-safe. */
+    final class Gathering implements Consumer<StoredChunk> {
+        private final Map<Leaf, ColumnBounds> columns = new TreeMap<>(Comparator.comparingInt(Leaf::ordinal));
+        private final Predicate<Leaf> hidesNoNaN;
+
+        private Gathering(Predicate<Leaf> hidesNoNaN) {
+            this.hidesNoNaN = hidesNoNaN;
+        }
+
+        @Override
+        public void accept(StoredChunk chunk) {
             Leaf leaf = leaves.get(inLowerCase(chunk.metadata().getPath_in_schema().stream()));
             if (leaf != null) {
                 columns.computeIfAbsent(leaf, unseen -> new ColumnBounds(leaf.type()))
-                        .add(chunk, boundsShowNaN);
+                        .add(chunk, hidesNoNaN.test(leaf));
             }
-        });
-        FileStatistics statistics = new FileStatistics(file.rows());
-        columns.forEach((leaf, bounds) -> bounds.putInto(statistics, leaf, file.rows()));
-        return new Described(file, statistics);
+        }
+
+        FileStatistics finish(long rows) {
+            FileStatistics statistics = new FileStatistics(rows);
+            columns.forEach((leaf, bounds) -> bounds.putInto(statistics, leaf, rows));
+            return statistics;
+        }
     }
 
     private static List<String> inLowerCase(Stream<String> names) {

@@ -4,6 +4,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +22,21 @@ public final class StoredSchema {
     private final List<StoredScalar> leaves = new ArrayList<>();
     private final Set<String> withBareLists = new HashSet<>();
     private final Set<SchemaElement> unknown;
+    private final IdentityHashMap<SchemaElement, DataType> narrower = new IdentityHashMap<>();
     private List<Meaning> ofColumn = List.of();
     private boolean sawBareList;
 
     /** By Parquet's own types, as engines read a table's files. */
     public StoredSchema(List<SchemaElement> depthFirst) {
         this(depthFirst, Map.of(), Set.of());
+    }
+
+    StoredSchema(List<SchemaElement> depthFirst, Map<Integer, DataType.Primitive> narrowIntegers) {
+        this(depthFirst);
+        List<SchemaElement> byPlace = depthFirst.stream()
+                .filter(element -> element.isSetType() && element.getNum_children() == 0)
+                .toList();
+        narrowIntegers.forEach((place, type) -> narrower.put(byPlace.get(place), type));
     }
 
     /**
@@ -71,6 +81,13 @@ public final class StoredSchema {
                 .or(() -> columns.stream()
                         .filter(column -> column.name().equalsIgnoreCase(name))
                         .findFirst());
+    }
+
+    /** A type that holds all the values of a leaf. Iceberg has no bytes or shorts, and stores them as integers. */
+    DataType narrowestOf(StoredScalar leaf) {
+        return leaf.type() == DataType.Primitive.INTEGER
+                ? narrower.getOrDefault(leaf.element(), leaf.type())
+                : leaf.type();
     }
 
     /** Whether a field in the column is repeated outside any list or map, as Protocol Buffers have it. */

@@ -29,7 +29,10 @@ public final class StoredTypes {
     /** How a file stores the column otherwise than as its type, as the rest of a sentence that starts with the file. */
     public static Optional<String> misfit(StoredSchema file, Field column) {
         return find(
-                file, column, (leaf, wanted, name) -> fits(leaf, wanted) ? null : describe(name, leaf.name(), wanted));
+                file,
+                column,
+                (leaf, wanted, name) ->
+                        fits(leaf, file.narrowestOf(leaf), wanted) ? null : describe(name, leaf.name(), wanted));
     }
 
     /**
@@ -120,8 +123,7 @@ public final class StoredTypes {
                 .findFirst();
     }
 
-    private static boolean fits(StoredScalar leaf, DataType wanted) {
-        DataType stored = leaf.type();
+    private static boolean fits(StoredScalar leaf, DataType stored, DataType wanted) {
         if (!leaf.isStandard() && !leaf.isJson()) {
             return leaf.form() == StoredScalar.Form.NULLS;
         } else if (stored instanceof DataType.Decimal from && wanted instanceof DataType.Decimal to) {

@@ -9,6 +9,7 @@ import dev.ledgerline.core.run.Contradictions;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.parquet.Hazard;
 import dev.ledgerline.parquet.Hazards;
+import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.util.List;
@@ -37,7 +38,7 @@ final class EngineCheck {
         }
         for (int position : group.positions()) {
             LocalFile file = files.get(position);
-            for (Hazard hazard : hazards.standing(possible, entryOf(file.entry()), 0)) {
+            for (Hazard hazard : hazards.standing(ofFile(file, possible), entryOf(file.entry()), 0)) {
                 String engines = Stream.of(Hazard.Engine.values())
                         .filter(hazard::harms)
                         .map(Hazard.Engine::title)
@@ -47,6 +48,14 @@ final class EngineCheck {
                                 .formatted(file.location(), hazard.problem(), engines, Hazards.REMEDY));
             }
         }
+    }
+
+    /** A file's own bounds may show that its integers fit a narrower column. */
+    private List<Hazard> ofFile(LocalFile file, List<Hazard> ofGroup) {
+        if (ofGroup.stream().noneMatch(hazard -> hazard.cause() == Hazard.Cause.TYPE)) {
+            return ofGroup;
+        }
+        return hazards.of(StoredFooter.of(file.path(), file.location()));
     }
 
     private RowBatch entryOf(DataFile file) {

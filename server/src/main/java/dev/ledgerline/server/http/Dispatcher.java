@@ -39,7 +39,7 @@ final class Dispatcher extends Handler.Abstract {
     public boolean handle(Request request, Response response, Callback callback) {
         String path = Objects.requireNonNullElse(request.getHttpURI().getPath(), "");
         Exchange exchange = new Exchange(
-                traffic, request, response, callback, site.errorFormat().apply(path));
+                traffic, request, response, callback, site.errorFormat().apply(request.getMethod() + " " + path));
         traffic.add(exchange);
         MeteredConnection.of(request).headersEnded();
         // A connection is also idle while its request waits for us. A client that is slow still gets the timeout.

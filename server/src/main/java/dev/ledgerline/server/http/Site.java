@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * What a listener serves.
  *
  * @param guard throws unless the request may act in the given role
- * @param errorFormat by the request's path
+ * @param errorFormat by the request's method and path, as in {@code GET /health}
  * @param sequencing what replies say of this coordinator's load
  */
 public record Site(

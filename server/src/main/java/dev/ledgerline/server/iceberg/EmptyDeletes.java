@@ -6,9 +6,9 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Table;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.avro.Schema;
 
 /**
  * An equality delete file with no rows, on a column that the table seems to have dropped. Of Iceberg's readers only
@@ -25,8 +25,9 @@ final class EmptyDeletes {
     /** An object is never changed, so other content needs another name. */
     private static final String NAME = TableMetadata.FOLDER + "empty-deletes.avro";
 
-    private static final byte[] CONTENT = avroWithoutRows("""
-            {"type":"record","name":"row","fields":[{"name":"%s","type":["null","int"],"field-id":%d}]}""".formatted(COLUMN, UNUSED_ID));
+    private static final byte[] CONTENT =
+            AvroFiles.write(new Schema.Parser().parse("""
+            {"type":"record","name":"row","fields":[{"name":"%s","type":["null","int"],"field-id":%d}]}""".formatted(COLUMN, UNUSED_ID)), List.of());
 
     private EmptyDeletes() {}
 
@@ -61,32 +62,5 @@ final class EmptyDeletes {
         file.putArray("partition");
         file.putArray("equality-ids").add(UNUSED_ID);
         return file;
-    }
-
-    /** Avro's header alone: the magic, a map with one entry, the map's end, and a sync marker. */
-    private static byte[] avroWithoutRows(String schema) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        out.writeBytes(new byte[] {'O', 'b', 'j', 1});
-        writeCount(1, out);
-        writeText("avro.schema", out);
-        writeText(schema, out);
-        writeCount(0, out);
-        out.writeBytes(new byte[16]);
-        return out.toByteArray();
-    }
-
-    private static void writeText(String text, ByteArrayOutputStream out) {
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        writeCount(bytes.length, out);
-        out.writeBytes(bytes);
-    }
-
-    /** Doubled, since the lowest bit is a sign, and then seven bits at a time. */
-    private static void writeCount(int count, ByteArrayOutputStream out) {
-        int rest = 2 * count;
-        for (; rest > 0x7F; rest >>>= 7) {
-            out.write(rest | 0x80);
-        }
-        out.write(rest);
     }
 }

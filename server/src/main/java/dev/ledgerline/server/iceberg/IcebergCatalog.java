@@ -1,11 +1,15 @@
 package dev.ledgerline.server.iceberg;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Cache;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.MarkedVersion;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
@@ -14,6 +18,7 @@ import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Problem;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
+import dev.ledgerline.server.iceberg.TableMetadata.Audience;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +32,13 @@ public final class IcebergCatalog {
     private static final String NAMESPACES = "/namespaces";
     private static final String TABLES = NAMESPACES + "/{namespace}/tables";
     private static final String TABLE = TABLES + "/{table}";
-    private static final Problem.Format ERRORS = new IcebergErrors();
+    private static final String OUR_TABLES = ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE);
+    private static final int FOOTER_READERS = 64;
 
     private final Ledger ledger;
     private final Admission lanes;
     private final Cache cache;
+    private final Appends appends;
     private final List<Route> routes = new ArrayList<>();
     private final List<String> endpoints = new ArrayList<>();
 
@@ -39,6 +46,7 @@ public final class IcebergCatalog {
         this.ledger = ledger;
         this.lanes = lanes;
         this.cache = resources.cache();
+        this.appends = new Appends(resources, new WaitingThreads(Platform.system(), FOOTER_READERS));
         ScanPlanning planning = new ScanPlanning(ledger, resources, lanes);
         String paging = "pageToken&pageSize";
         routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config));
@@ -50,11 +58,11 @@ public final class IcebergCatalog {
         add("icebergTableExists", "HEAD", TABLE, this::tableExists);
         add("icebergPlan", "POST", TABLE + "/plan", planning::plan);
         add("icebergFetchTasks", "POST", TABLE + "/tasks", planning::fetchTasks);
+        add("icebergUpdateTable", "POST", TABLE, Role.WRITE, this::updateTable);
         // Advertised, so that a writer is told why and not merely that an endpoint is missing.
         add("icebergCreateNamespace", "POST", NAMESPACES, IcebergCatalog::refuseWrite);
         add("icebergDropNamespace", "DELETE", NAMESPACES + "/{namespace}", IcebergCatalog::refuseWrite);
         add("icebergCreateTable", "POST", TABLES, IcebergCatalog::refuseWrite);
-        add("icebergUpdateTable", "POST", TABLE, IcebergCatalog::refuseWrite);
         add("icebergDropTable", "DELETE", TABLE + "?purgeRequested", IcebergCatalog::refuseWrite);
         add("icebergRenameTable", "POST", "/tables/rename", IcebergCatalog::refuseWrite);
     }
@@ -63,13 +71,21 @@ public final class IcebergCatalog {
         return List.copyOf(routes);
     }
 
-    /** How errors are spelled at this path. */
-    public static Problem.Format errorFormat(String path) {
-        return path.startsWith(ROOT + "/") ? ERRORS : Problem.PROBLEM_JSON;
+    /** How errors are spelled for a method and a path. */
+    public static Problem.Format errorFormat(String request) {
+        if (!request.startsWith(ROOT + "/", request.indexOf(' ') + 1)) {
+            return Problem.PROBLEM_JSON;
+        }
+        String commit = "POST " + OUR_TABLES + "/";
+        return new IcebergErrors(request.startsWith(commit) && request.indexOf('/', commit.length()) < 0);
     }
 
     private void add(String name, String method, String pathAndQuery, Consumer<Exchange> action) {
-        routes.add(Route.of(name, method + " " + ROOT + "/v1" + pathAndQuery, Role.READ, exchange -> {
+        add(name, method, pathAndQuery, Role.READ, action);
+    }
+
+    private void add(String name, String method, String pathAndQuery, Role role, Consumer<Exchange> action) {
+        routes.add(Route.of(name, method + " " + ROOT + "/v1" + pathAndQuery, role, exchange -> {
             requireOurs(exchange.path().optionalText("namespace"));
             action.accept(exchange);
         }));
@@ -117,20 +133,48 @@ public final class IcebergCatalog {
                 : TableMetadata.ALL_SNAPSHOTS;
         exchange.runIn(lanes.tasks(), () -> {
             Table table = name.open(ledger, exchange);
-            TableInfo named = table.describe(name.at());
-            TableInfo info;
+            MarkedVersion version = table.describeWithMarks(name.at());
             if (LoadedVersion.isOnlyListing(exchange)) {
-                info = LoadedVersion.of(exchange, named).map(table::describe).orElse(named);
+                version = LoadedVersion.of(exchange, version.info())
+                        .map(table::describeWithMarks)
+                        .orElse(version);
             } else {
-                info = named;
-                LoadedVersion.remember(exchange, ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE), info);
+                LoadedVersion.remember(exchange, OUR_TABLES, version.info());
             }
-            boolean forPyIceberg = Reader.isPyIceberg(exchange);
-            ListingReply.sendUnframed(
+            send(
                     exchange,
-                    MediaTypes.JSON,
-                    reader -> reader.accept(TableMetadata.load(table, info, snapshots, forPyIceberg, cache)));
+                    table,
+                    version,
+                    new Audience(
+                            snapshots, Reader.isPyIceberg(exchange), name.at().isNewest(), OwnSnapshot.of(exchange)));
         });
+    }
+
+    private void updateTable(Exchange exchange) {
+        TableName name = TableName.parse(exchange.table());
+        exchange.runWithJson(lanes.commits(), JsonNode.class, body -> {
+            if (!name.at().isNewest()) {
+                throw AppendRequest.refusal("a change to an earlier version");
+            }
+            AppendRequest request = AppendRequest.of(body);
+            Table table = name.open(ledger, exchange);
+            OwnSnapshot own = new OwnSnapshot(request.head(), appends.commit(table, request));
+            own.remember(exchange, LoadedVersion.pathOf(exchange, OUR_TABLES));
+            MarkedVersion version = table.describeWithMarks(At.newest());
+            LoadedVersion.remember(exchange, OUR_TABLES, version.info());
+            send(
+                    exchange,
+                    table,
+                    version,
+                    new Audience(TableMetadata.RECENT_SNAPSHOTS, Reader.isPyIceberg(exchange), true, own));
+        });
+    }
+
+    private void send(Exchange exchange, Table table, MarkedVersion version, Audience audience) {
+        ListingReply.sendUnframed(
+                exchange,
+                MediaTypes.JSON,
+                reader -> reader.accept(TableMetadata.load(table, version, audience, cache)));
     }
 
     private static void requireOurs(@Nullable String namespace) {
@@ -143,6 +187,6 @@ public final class IcebergCatalog {
     private static void refuseWrite(Exchange exchange) {
         throw new LedgerlineException(
                 ErrorCode.FORBIDDEN,
-                "Ledgerline's Iceberg catalog is read-only. Write through its Spark connector, its command line or /v1.");
+                "Ledgerline's Iceberg catalog is read-only but for appends. Use its Spark connector, its command line or /v1.");
     }
 }

@@ -1,8 +1,10 @@
 package dev.ledgerline.server.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.DoubleVector;
@@ -11,6 +13,9 @@ import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -19,6 +24,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import org.apache.avro.generic.GenericFixed;
 import org.jspecify.annotations.Nullable;
 
 /** Single values in Iceberg's JSON. */
@@ -67,6 +73,35 @@ final class IcebergValues {
         return type == Primitive.TIMESTAMP
                 ? Instant.parse(text)
                 : LocalDateTime.parse(text).toInstant(ZoneOffset.UTC);
+    }
+
+    /** A manifest's partition value, as an action spells it. */
+    static String partitionText(Field column, Object avro) {
+        if (column.type() instanceof DataType.Decimal decimal) {
+            return new BigDecimal(new BigInteger(((GenericFixed) avro).bytes()), decimal.scale()).toPlainString();
+        }
+        String text =
+                switch ((Primitive) column.type()) {
+                    case DATE -> LocalDate.ofEpochDay((Integer) avro).toString();
+                    case TIMESTAMP -> localTime((Long) avro) + "Z";
+                    case TIMESTAMP_NTZ -> localTime((Long) avro).replace('T', ' ');
+                    case BINARY -> textOrEmpty((ByteBuffer) avro);
+                    default -> avro.toString();
+                };
+        if (text.isEmpty()) {
+            throw LedgerlineException.badRequest("The partition column '" + column.name()
+                    + "' holds a value that is empty or not UTF-8, and would not be read back as it is."
+                    + " Nothing was written.");
+        }
+        return text;
+    }
+
+    private static String textOrEmpty(ByteBuffer bytes) {
+        try {
+            return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
+        } catch (CharacterCodingException notText) {
+            return "";
+        }
     }
 
     /** Writes a partition value. */

@@ -32,9 +32,13 @@ final class LoadedVersion {
                         .anyMatch(cookie -> cookie.getName().equals(LAZY));
     }
 
+    static String pathOf(Exchange exchange, String tables) {
+        return tables + "/" + URLEncoder.encode(exchange.table(), StandardCharsets.UTF_8);
+    }
+
     /** @param tables the path below which the request names the table */
     static void remember(Exchange exchange, String tables, TableInfo loaded) {
-        String path = tables + "/" + URLEncoder.encode(exchange.table(), StandardCharsets.UTF_8);
+        String path = pathOf(exchange, tables);
         String name = PREFIX + loaded.version();
         for (HttpCookie earlier : sent(exchange)) {
             if (!earlier.getName().equals(name)) {

@@ -70,8 +70,9 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
             Reader reader = Reader.of(exchange, request);
             String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema(), reader));
             At loaded = LoadedVersion.of(exchange, newest).orElse(name.at());
-            List<PlanTask> pages =
-                    table.reading(snapshotOf(request, loaded), view -> pages(view, filter, columns, reader));
+            List<PlanTask> pages = table.reading(
+                    snapshotOf(request, loaded, OwnSnapshot.of(exchange)),
+                    view -> pages(view, filter, columns, reader));
             String planId = UUID.randomUUID().toString();
             if (pages.size() == 1) {
                 send(exchange, table, newest, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");
@@ -94,7 +95,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         });
     }
 
-    private static At snapshotOf(JsonNode request, At loaded) {
+    private static At snapshotOf(JsonNode request, At loaded, @Nullable OwnSnapshot own) {
         if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
             throw LedgerlineException.badRequest(
                     "Incremental scans are not supported here. /v1/tables/{table}/changes lists what changed.");
@@ -105,7 +106,8 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         if (!request.get("snapshot-id").isIntegralNumber()) {
             throw LedgerlineException.badRequest("\"snapshot-id\" must be a version number.");
         }
-        return At.version(request.get("snapshot-id").longValue());
+        long id = request.get("snapshot-id").longValue();
+        return At.version(own != null && own.id() == id ? own.version() : id);
     }
 
     private List<PlanTask> pages(View view, String filter, String columns, Reader reader) {

@@ -4,23 +4,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.log.StreamMark;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.MarkedVersion;
 import dev.ledgerline.core.table.Table;
+import dev.ledgerline.core.vacuum.StockFolders;
 import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.routes.JsonList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a table as Iceberg metadata in which each version is a snapshot with that number. */
 final class TableMetadata {
@@ -52,15 +53,28 @@ final class TableMetadata {
     }
 
     /**
-     * The reply to "load table", with at most {@code snapshots} versions up to that of {@code info}. Each may have a
-     * schema of its own, so the schemas come last and are written one at a time.
+     * What a client is to be shown.
+     *
+     * @param snapshots how many recent versions at most
+     * @param mayAppend false if it asked for the table as it once was
      */
-    static Listing.Source load(Table table, TableInfo info, int snapshots, boolean forPyIceberg, Cache cache) {
-        TableMetadata metadata = new TableMetadata(table, info, ColumnCounts.upTo(table, info, cache), forPyIceberg);
+    record Audience(
+            int snapshots,
+            boolean isPyIceberg,
+            boolean mayAppend,
+            @Nullable OwnSnapshot own) {}
+
+    /** The reply to "load table". Each version may have a schema of its own, so the schemas come last, one at a time. */
+    static Listing.Source load(Table table, MarkedVersion version, Audience audience, Cache cache) {
+        TableInfo info = version.info();
+        TableMetadata metadata =
+                new TableMetadata(table, info, ColumnCounts.upTo(table, info, cache), audience.isPyIceberg);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
-        reply.put("metadata-location", locationOf(info));
+        reply.put("metadata-location", locationOf(info, audience.own));
         reply.putObject("config").put("scan-planning-mode", "server");
-        reply.set("metadata", metadata.withoutSchemas(snapshots));
+        String stub =
+                audience.mayAppend && Appends.areAllowed(info) ? StubList.provide(info, metadata.specId, cache) : null;
+        reply.set("metadata", metadata.withoutSchemas(audience, version.marks(), stub));
         String whole = reply.toString();
         String opening = whole.substring(0, whole.length() - "}}".length()) + ",\"schemas\":[";
         long heldBytes = (long) BYTES_PER_FIELD * info.definition().leaves().size() + opening.length();
@@ -76,7 +90,7 @@ final class TableMetadata {
         String name = FOLDER + fileOf(info);
         if (folder.size(name) < 0) {
             TableMetadata newest = new TableMetadata(table, info, ColumnCounts.unaltered(info, info.version()), false);
-            ObjectNode metadata = newest.withoutSchemas(1);
+            ObjectNode metadata = newest.withoutSchemas(new Audience(1, false, false, null), List.of(), null);
             newest.schemas().forEach(metadata.putArray("schemas")::add);
             folder.create(name, ByteBuffer.wrap(Json.toBytes(metadata)));
         }
@@ -86,15 +100,16 @@ final class TableMetadata {
      * A client ignores a refresh that brings the same location, so each version spells the one file in its own way.
      * Iceberg's S3 client drops all from the "#" on, and Hadoop drops the step before the "..".
      */
-    private static String locationOf(TableInfo info) {
-        return info.location() + "/" + FOLDER + fileOf(info) + "#" + info.version() + "/../" + fileOf(info);
+    private static String locationOf(TableInfo info, @Nullable OwnSnapshot own) {
+        String state = info.version() + (own == null ? "" : "-" + own.id());
+        return info.location() + "/" + FOLDER + fileOf(info) + "#" + state + "/../" + fileOf(info);
     }
 
     private static String fileOf(TableInfo info) {
         return uuidOf(info) + "-" + specId(info, false) + ".metadata.json";
     }
 
-    private static String uuidOf(TableInfo info) {
+    static String uuidOf(TableInfo info) {
         return UUID.nameUUIDFromBytes(info.id().getBytes(StandardCharsets.UTF_8))
                 .toString();
     }
@@ -111,7 +126,8 @@ final class TableMetadata {
         return specId(info, false) + (info.partitionBy().isEmpty() ? 0 : 1);
     }
 
-    private ObjectNode withoutSchemas(int mostSnapshots) {
+    /** @param stubList null if the client may not append */
+    private ObjectNode withoutSchemas(Audience audience, List<StreamMark> marks, @Nullable String stubList) {
         ObjectNode metadata = JsonNodeFactory.instance
                 .objectNode()
                 .put("format-version", 2)
@@ -132,18 +148,31 @@ final class TableMetadata {
             specs.addObject().put("spec-id", specId + 1).putArray("fields");
         }
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
-        metadata.putObject("properties")
-                .put("schema.name-mapping.default", schema.nameMapping().toString())
-                // A client would otherwise write its data files before it met any refusal.
-                .put("write.format.default", "none, since Ledgerline's Iceberg catalog is read-only")
-                // To Iceberg's cleanup every data file would be an orphan.
-                .put("gc.enabled", "false");
+        putProperties(metadata.putObject("properties"), stubList != null);
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", info.version());
-        List<ObjectNode> snapshots = snapshots(table.readableHistory(info.version() + 1, mostSnapshots));
-        metadata.putArray("snapshots").addAll(snapshots);
-        ArrayNode log = metadata.putArray("snapshot-log");
-        snapshots.forEach(snapshot -> log.add(snapshot.deepCopy().retain("snapshot-id", "timestamp-ms")));
+        String absentList = info.location() + "/" + FOLDER + "read-only-catalog-without-manifests.avro";
+        new Snapshots(info, columns, stubList == null ? absentList : stubList)
+                .putInto(metadata, table.readableHistory(info.version() + 1, audience.snapshots), marks, audience.own);
         return metadata;
+    }
+
+    private void putProperties(ObjectNode properties, boolean takesAppends) {
+        properties.put("schema.name-mapping.default", schema.nameMapping().toString());
+        // To Iceberg's cleanup every data file would be an orphan.
+        properties.put("gc.enabled", "false");
+        if (takesAppends) {
+            StockFolders folders = StockFolders.of(info.id());
+            properties
+                    .put("write.data.path", info.location() + "/" + folders.data())
+                    .put("write.metadata.path", info.location() + "/" + folders.manifests())
+                    .put("write.parquet.compression-codec", "zstd")
+                    .put("commit.manifest-merge.enabled", "false");
+        } else {
+            // A client would otherwise write its data files before it met any refusal.
+            properties.put(
+                    "write.format.default",
+                    "none, since Ledgerline's Iceberg catalog is read-only for a table without iceberg.appends=true");
+        }
     }
 
     /** Each is made when it is taken. A client takes only snapshots from the longer list, so these cover that too. */
@@ -151,41 +180,5 @@ final class TableMetadata {
         return Stream.concat(
                 Stream.of(EmptyDeletes.schema()),
                 columns.allUpTo(info.version()).stream().map(schema::schema));
-    }
-
-    /** Oldest first. */
-    private List<ObjectNode> snapshots(List<CommitInfo> newestFirst) {
-        List<ObjectNode> snapshots = new ArrayList<>();
-        newestFirst.forEach(commit -> snapshots.add(snapshot(commit, columns.at(commit.version()))));
-        Collections.reverse(snapshots);
-        return snapshots;
-    }
-
-    private ObjectNode snapshot(CommitInfo commit, int schemaId) {
-        ObjectNode snapshot = JsonNodeFactory.instance
-                .objectNode()
-                .put("snapshot-id", commit.version())
-                .put("sequence-number", commit.version())
-                .put("timestamp-ms", commit.time().toEpochMilli())
-                .put("manifest-list", info.location() + "/" + FOLDER + "read-only-catalog-without-manifests.avro")
-                .put("schema-id", schemaId);
-        if (commit.version() > 0) {
-            snapshot.put("parent-snapshot-id", commit.version() - 1);
-        }
-        snapshot.putObject("summary")
-                .put("operation", operationOf(commit))
-                .put("added-data-files", Long.toString(commit.added()))
-                .put("deleted-data-files", Long.toString(commit.removed()));
-        return snapshot;
-    }
-
-    private static String operationOf(CommitInfo commit) {
-        if (commit.removed() == 0) {
-            return "append";
-        }
-        if (!commit.dataChange()) {
-            return "replace";
-        }
-        return commit.added() == 0 ? "delete" : "overwrite";
     }
 }

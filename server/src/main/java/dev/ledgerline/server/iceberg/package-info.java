@@ -1,2 +1,2 @@
-/** A read-only Iceberg REST catalog with server-side scan planning. */
+/** An Iceberg REST catalog that plans scans on the server, and takes appends. */
 package dev.ledgerline.server.iceberg;

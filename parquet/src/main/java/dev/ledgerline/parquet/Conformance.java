@@ -1,0 +1,129 @@
+package dev.ledgerline.parquet;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.Leaf;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.Rounding;
+import dev.ledgerline.core.action.ValueCodec;
+import dev.ledgerline.core.run.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Admits a file that another program wrote for a table, if every engine reads it as that program meant. Thread-safe. */
+public final class Conformance {
+    private final TableDefinition table;
+    private final ColumnLookup columns;
+    private final Hazards hazards;
+    private final FooterStatistics statistics;
+    private volatile @Nullable StoredFooter lastFit;
+
+    public Conformance(TableDefinition table) {
+        this.table = table;
+        columns = new ColumnLookup(table);
+        hazards = new Hazards(table);
+        statistics = FooterStatistics.of(table);
+    }
+
+    /**
+     * Reads the file's footer, and returns its statistics.
+     *
+     * @param lacksNaN whether the writer has counted no NaN in a leaf, which few footers tell
+     * @throws LedgerlineException {@code bad_request} if the file does not fit the table, or is not as stated
+     */
+    public FileStatistics admit(
+            Pages file, long size, Map<String, @Nullable String> partitionValues, Predicate<Leaf> lacksNaN) {
+        StoredPartitions partitions = new StoredPartitions(table, vectorsOf(partitionValues)::get, 0, file);
+        FooterStatistics.Gathering gathered = statistics.gather(lacksNaN);
+        StoredFooter footer = StoredFooter.ofSize(file.store(), file.name(), size, partitions.andThen(gathered));
+        if (footer == null || footer.columns().isEmpty()) {
+            throw refusal(file, "is missing, or is no Parquet file of " + size + " bytes");
+        }
+        StoredFooter known = lastFit;
+        if (known == null || !footer.isAlike(known)) {
+            misfit(footer).ifPresent(problem -> {
+                throw refusal(file, problem);
+            });
+            lastFit = footer;
+        }
+        List<Hazard> ofPartitions = partitions.addedTo(List.of());
+        for (Hazard hazard : ofPartitions) {
+            if (hazard.cause() == Hazard.Cause.OTHER_PARTITION) {
+                throw refusal(file, hazard.problem());
+            }
+        }
+        FileStatistics stated = gathered.finish(footer.records());
+        requireValues(file, stated, partitionValues, footer.records());
+        return footer.origin().hasReliableStatistics() ? stated : new FileStatistics(footer.records());
+    }
+
+    private Optional<String> misfit(StoredFooter footer) {
+        FileColumn root = FileColumn.of(footer.schema());
+        DataType stored = new DataType.Struct(footer.columns().orElseThrow().fields());
+        return unknownField(stored, new DataType.Struct(table.schema()))
+                .map(name -> "has a column '" + name + "', which the table lacks or stores under another name")
+                .or(() -> columns.misreading(root))
+                .or(() -> columns.gaps(root, hazards.of(footer)).hazards().stream()
+                        .map(Hazard::problem)
+                        .findFirst());
+    }
+
+    private static Optional<String> unknownField(DataType stored, DataType wanted) {
+        if (stored instanceof DataType.Array array && wanted instanceof DataType.Array other) {
+            return unknownField(array.elementType(), other.elementType());
+        } else if (stored instanceof DataType.Map map && wanted instanceof DataType.Map other) {
+            return unknownField(map.keyType(), other.keyType())
+                    .or(() -> unknownField(map.valueType(), other.valueType()));
+        } else if (stored instanceof DataType.Struct struct && wanted instanceof DataType.Struct other) {
+            return struct.fields().stream()
+                    .flatMap(field -> unknownField(field, other.fields()).stream())
+                    .findFirst();
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> unknownField(Field stored, List<Field> known) {
+        for (Field field : known) {
+            if (field.physicalName().equals(stored.name())) {
+                return unknownField(stored.type(), field.type()).map(inner -> stored.name() + "." + inner);
+            }
+        }
+        return Optional.of(stored.name());
+    }
+
+    private void requireValues(
+            Pages file, FileStatistics stated, Map<String, @Nullable String> partitionValues, long rows) {
+        for (Field column : table.schema()) {
+            if (column.nullable() || !column.type().isScalar() || rows == 0) {
+                continue;
+            }
+            if (partitionValues.get(column.name()) == null && !stated.rulesOutNulls(column)) {
+                throw refusal(file, "may hold nulls in the column '" + column.name() + "', which allows none");
+            }
+        }
+    }
+
+    private List<Vector> vectorsOf(Map<String, @Nullable String> partitionValues) {
+        List<Vector> vectors = new ArrayList<>();
+        for (Field column : table.partitionColumns()) {
+            ValueCodec codec = ValueCodec.of(column.type());
+            Vector vector = codec.kind().newVector();
+            String text = partitionValues.get(column.name());
+            if (text != null) {
+                codec.parse(text, Rounding.EXACT, vector, 0);
+            }
+            vectors.add(vector);
+        }
+        return vectors;
+    }
+
+    private static LedgerlineException refusal(Pages file, String problem) {
+        return LedgerlineException.badRequest(
+                "%s/%s %s. Nothing was written.".formatted(file.store().location(), file.name(), problem));
+    }
+}

@@ -1,0 +1,150 @@
+package dev.ledgerline.server.iceberg;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.commit.StockAppend;
+import dev.ledgerline.core.commit.StockAppend.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to update a table that only appends to {@code main}. Appends commute, so of its requirements only the
+ * table's identity counts.
+ *
+ * @param snapshots each is the parent of the next. None if the request only moves {@code main}
+ * @param head the snapshot that is to be the newest
+ */
+record AppendRequest(
+        List<JsonNode> snapshots, long head, @Nullable String tableUuid) {
+    private static final String FLINK_JOB = "flink.job-id";
+    private static final String FLINK_OPERATOR = "flink.operator-id";
+    private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
+    private static final String SPARK_QUERY = "spark.sql.streaming.queryId";
+    private static final String SPARK_EPOCH = "spark.sql.streaming.epochId";
+    private static final String KAFKA_OFFSETS = "kafka.connect.offsets.";
+
+    /** For a program of the user's own, which can set any properties on a snapshot. */
+    private static final String APP = "ledgerline.app";
+
+    private static final String EPOCH = "ledgerline.epoch";
+
+    static AppendRequest of(JsonNode request) {
+        List<JsonNode> snapshots = new ArrayList<>();
+        Long head = null;
+        for (JsonNode update : request.path("updates")) {
+            String action = update.path("action").asText();
+            if (action.equals("add-snapshot")) {
+                snapshots.add(requireAppend(update.path("snapshot"), snapshots));
+            } else if (!action.equals("set-snapshot-ref")) {
+                throw refusal("the update '" + action + "'");
+            } else if (!update.path("ref-name").asText().equals("main")) {
+                throw refusal("a branch or a tag");
+            } else {
+                head = update.path("snapshot-id").asLong();
+            }
+        }
+        if (head == null || (!snapshots.isEmpty() && head != idOf(snapshots.get(snapshots.size() - 1)))) {
+            throw refusal("a snapshot that is only staged");
+        }
+        String uuid = null;
+        for (JsonNode requirement : request.path("requirements")) {
+            if (requirement.path("type").asText().equals("assert-table-uuid")) {
+                uuid = requirement.path("uuid").asText();
+            }
+        }
+        return new AppendRequest(snapshots, head, uuid);
+    }
+
+    static long idOf(JsonNode snapshot) {
+        return snapshot.path("snapshot-id").asLong();
+    }
+
+    /** For what the request's text alone rules out, so that every copy of it gets the same answer. */
+    static LedgerlineException refusal(String what) {
+        return LedgerlineException.badRequest(onlyAppends(what) + " " + StockAppend.FINAL);
+    }
+
+    static String onlyAppends(String what) {
+        return "Ledgerline's Iceberg catalog is read-only but for appends, and refuses " + what
+                + ". Nothing was written. Use Ledgerline's Spark connector or its command line.";
+    }
+
+    /**
+     * The same for each attempt at one append. A day's snapshot ids may collide, so it has the list's name too, which
+     * holds a UUID, but not the attempt's number that comes before that.
+     */
+    String key() {
+        String list = snapshots.get(snapshots.size() - 1).path("manifest-list").asText();
+        return "iceberg-" + KeySearch.hash(head + " " + list.replaceFirst("/snap-" + head + "-\\d+-", "/"));
+    }
+
+    StockAppend toAppend() {
+        List<Progress> streams = snapshots.stream()
+                .map(snapshot -> progressIn(snapshot.path("summary")))
+                .filter(Objects::nonNull)
+                .toList();
+        if (streams.stream().map(Progress::app).distinct().count() > 1) {
+            throw refusal("those of several streams in one request");
+        }
+        // A table's last sequence number is its version.
+        long baseVersion = snapshots.get(0).path("sequence-number").asLong() - 1;
+        return new StockAppend(baseVersion, streams.isEmpty() ? null : streams.get(streams.size() - 1), null);
+    }
+
+    private static JsonNode requireAppend(JsonNode snapshot, List<JsonNode> earlier) {
+        String operation = snapshot.path("summary").path("operation").asText();
+        if (!operation.equals("append")) {
+            throw refusal("the operation '" + operation + "'");
+        }
+        if (!earlier.isEmpty()
+                && snapshot.path("parent-snapshot-id").asLong() != idOf(earlier.get(earlier.size() - 1))) {
+            throw refusal("a snapshot that is only staged");
+        }
+        return snapshot;
+    }
+
+    private static @Nullable Progress progressIn(JsonNode summary) {
+        if (summary.has(FLINK_CHECKPOINT)) {
+            String job = summary.path(FLINK_JOB).asText() + "/"
+                    + summary.path(FLINK_OPERATOR).asText();
+            return new Progress(
+                    "iceberg/flink/" + job, null, only(summary, FLINK_JOB, FLINK_OPERATOR, FLINK_CHECKPOINT));
+        }
+        if (summary.has(SPARK_QUERY) && summary.has(SPARK_EPOCH)) {
+            return numbered("iceberg/spark/", summary, SPARK_QUERY, SPARK_EPOCH);
+        }
+        if (summary.has(APP) || summary.has(EPOCH)) {
+            return numbered("iceberg/app/", summary, APP, EPOCH);
+        }
+        return summary.properties().stream()
+                .map(Map.Entry::getKey)
+                .filter(name -> name.startsWith(KAFKA_OFFSETS))
+                .map(name -> new Progress(
+                        "iceberg/kafka/" + name.substring(KAFKA_OFFSETS.length()), null, only(summary, name)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static Progress numbered(String kind, JsonNode summary, String name, String number) {
+        String epoch = summary.path(number).asText();
+        if (!summary.has(name) || !epoch.matches("\\d{1,18}")) {
+            throw refusal("a batch that lacks " + name + ", or a whole number as " + number);
+        }
+        return new Progress(kind + summary.path(name).asText(), Long.parseLong(epoch), only(summary, name, number));
+    }
+
+    private static Map<String, String> only(JsonNode summary, String... names) {
+        Map<String, String> kept = new TreeMap<>();
+        for (String name : names) {
+            if (summary.has(name)) {
+                kept.put(name, summary.get(name).asText());
+            }
+        }
+        return kept;
+    }
+}

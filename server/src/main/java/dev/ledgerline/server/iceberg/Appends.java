@@ -1,0 +1,116 @@
+package dev.ledgerline.server.iceberg;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.FieldNode;
+import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.runtime.WaitingThreads;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.Table;
+import dev.ledgerline.parquet.Conformance;
+import dev.ledgerline.parquet.Pages;
+import dev.ledgerline.server.iceberg.Manifests.Added;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+
+/** Commits the appends of Iceberg's writers. They know no rule of the table's, so each file's footer is checked first. */
+record Appends(Resources resources, WaitingThreads readers) {
+    private static final int FILES_AT_ONCE = 64;
+
+    static boolean areAllowed(TableInfo table) {
+        return "true".equals(table.properties().get(TableProperties.ICEBERG_APPENDS));
+    }
+
+    /** Returns a version that holds the request's rows. */
+    long commit(Table table, AppendRequest request) {
+        TableInfo info = table.describe(At.newest());
+        if (request.tableUuid() != null && !request.tableUuid().equalsIgnoreCase(TableMetadata.uuidOf(info))) {
+            throw LedgerlineException.conflict(
+                    "The name '" + table.name() + "' has passed to another table since it was loaded. Load it again.",
+                    info.version());
+        }
+        if (request.snapshots().isEmpty()) {
+            // A client that retries, and finds its own id, only asks to make it the newest. No id is shown before it
+            // lands.
+            if (request.head() <= info.version()) {
+                throw AppendRequest.refusal("a rollback");
+            }
+            return info.version();
+        }
+        CommitOptions options = CommitOptions.NONE.withIdempotencyKey(request.key());
+        return table.appendStock(() -> read(table, info, request), options, request.toAppend())
+                .version();
+    }
+
+    private Change read(Table table, TableInfo info, AppendRequest request) {
+        if (!areAllowed(info)) {
+            throw new LedgerlineException(
+                    ErrorCode.FORBIDDEN,
+                    "To Iceberg's writers this table is read-only. Allow their appends with 'ledgerline alter %s --property %s=true'."
+                            .formatted(table.name(), TableProperties.ICEBERG_APPENDS));
+        }
+        try (ChangeBuilder builder = table.newChange()) {
+            Store folder = Stores.open(info.location());
+            Batches batches = new Batches(info, folder, builder);
+            new Manifests(folder, info.definition().partitionColumns()).forEachAdded(request.snapshots(), batches::add);
+            batches.flush();
+            return builder.finish();
+        }
+    }
+
+    /** Reads the footers of some files side by side, and hands their entries on. */
+    private final class Batches {
+        private final Store folder;
+        private final ChangeBuilder builder;
+        private final Conformance conformance;
+        private final Map<Integer, Integer> idsByLeaf = new HashMap<>();
+        private final Semaphore share = Pages.newShare(resources.memory(), Use.PLAN);
+        private final List<Added> files = new ArrayList<>();
+
+        Batches(TableInfo table, Store folder, ChangeBuilder builder) {
+            this.folder = folder;
+            this.builder = builder;
+            conformance = new Conformance(table.definition());
+            table.definition().nodes().stream()
+                    .flatMap(FieldNode::all)
+                    .forEach(node -> idsByLeaf.put(node.statisticsKey(), node.id()));
+        }
+
+        void add(Added file) {
+            files.add(file);
+            if (files.size() == FILES_AT_ONCE) {
+                flush();
+            }
+        }
+
+        void flush() {
+            String[] statistics = new String[files.size()];
+            readers.forEach(files.size(), i -> statistics[i] = admit(files.get(i)));
+            long nowMillis = System.currentTimeMillis();
+            for (int i = 0; i < statistics.length; i++) {
+                Added file = files.get(i);
+                builder.add(file.path(), file.size(), nowMillis, file.partitionValues(), statistics[i], true);
+            }
+            files.clear();
+        }
+
+        private String admit(Added file) {
+            Pages pages = new Pages(resources.memory(), Use.PLAN, folder, file.path(), share);
+            return conformance
+                    .admit(pages, file.size(), file.partitionValues(), leaf -> file.withoutNaN()
+                            .contains(idsByLeaf.get(leaf.ordinal())))
+                    .toJson();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.ledgerline.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.Json;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Spark appends with Iceberg's runtime alone. */
+class SparkAppendTest extends StockSpark {
+    private static final String ALL_TYPES = "SELECT " + COLUMNS + " FROM range(0, 60, 1, 3)";
+    private static final String PLAIN = "SELECT id, int(id % 2) AS part FROM range(4)";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "ok tiny small", "whole big", "ratio kg", "odd", "fee wide", "day seen clock", "region"})
+    void everyTypeIsReadBackAsItWasWritten(String partitionBy) throws IOException {
+        String table = create("by_" + partitionBy.replace(' ', '_'), ALL_TYPES, partitionBy);
+        spark.sql("INSERT INTO " + table + " " + ALL_TYPES);
+
+        for (String where :
+                List.of("true", "odd = CAST('NaN' AS DOUBLE)", "region LIKE 'pp%' OR wide < 0", "box.width > 50")) {
+            assertThat(same("SELECT * FROM " + table + " WHERE " + where))
+                    .isEqualTo(fromSpark("SELECT * FROM (" + ALL_TYPES + ") WHERE " + where))
+                    .isNotEmpty();
+        }
+        assertThat(query("SELECT id FROM " + table + " WHERE odd > 5", At.newest()))
+                .hasSize(20);
+    }
+
+    @Test
+    void whateverIsNoAppendFailsAndChangesNothing() throws IOException {
+        spark.sql("INSERT INTO " + create("kept", PLAIN, "part") + " " + PLAIN);
+
+        for (String sql : List.of(
+                "INSERT OVERWRITE kept VALUES (9, 1)",
+                "INSERT OVERWRITE kept PARTITION (part = 7) VALUES (9)",
+                "DELETE FROM kept WHERE part = 1",
+                "DELETE FROM kept WHERE id = 1",
+                "TRUNCATE TABLE kept",
+                "UPDATE kept SET id = 9 WHERE id = 1",
+                "MERGE INTO kept t USING range(1) s ON t.id = s.id WHEN MATCHED THEN DELETE",
+                "CREATE OR REPLACE TABLE kept AS SELECT 9L AS id, 1 AS part",
+                "ALTER TABLE kept ADD COLUMN more int",
+                "CALL system.rollback_to_snapshot('default.kept', 0)",
+                "CALL system.remove_orphan_files('default.kept')")) {
+            assertThatThrownBy(() -> spark.sql(sql), "%s", sql).isInstanceOf(Exception.class);
+        }
+        assertThatThrownBy(() -> spark.sql(PLAIN).writeTo("kept").overwritePartitions())
+                .hasStackTraceContaining("appends");
+
+        assertThat(client.table("kept").describe().version()).isOne();
+        assertThat(same("SELECT * FROM kept")).isEqualTo(fromSpark(PLAIN));
+    }
+
+    @Test
+    void rowsThatDoNotFitAreRefusedWithTheReason() throws IOException {
+        create("strict", "SELECT 1L AS id, 1Y AS tiny, 'a' AS part", "part");
+
+        assertThatThrownBy(() -> spark.sql("INSERT INTO strict VALUES (null, 1, 'a')"))
+                .hasStackTraceContaining("may hold nulls in the column 'id'");
+        assertThatThrownBy(() -> spark.sql("INSERT INTO strict VALUES (1, 128, 'a')"))
+                .hasStackTraceContaining("'tiny' as a integer, where the table's is a byte");
+        assertThatThrownBy(() -> spark.sql("INSERT INTO strict VALUES (1, 1, '')"))
+                .hasStackTraceContaining("holds a value that is empty");
+        Dataset<Row> good = spark.sql("SELECT 1L AS id, 1 AS tiny, 'a' AS part");
+        assertThatThrownBy(() ->
+                        good.writeTo("strict").option("write-format", "avro").append())
+                .hasStackTraceContaining("is not Parquet");
+        assertThat(client.table("strict").describe().version()).isZero();
+    }
+
+    @Test
+    void aStreamThatReplaysABatchAfterManyOtherCommitsWritesItOnce() throws Exception {
+        create("streamed", PLAIN, "");
+        Path input = folder.resolve("input");
+        Path checkpoint = folder.resolve("checkpoint");
+        spark.sql(PLAIN).write().parquet(input.toString());
+        stream(input, checkpoint);
+        for (int i = 0; i < 110; i++) {
+            allowAppends("streamed", true);
+        }
+
+        Files.delete(checkpoint.resolve("commits/0"));
+        Files.deleteIfExists(checkpoint.resolve("commits/.0.crc"));
+        spark.sql("SELECT 4L AS id, 0 AS part").write().mode("append").parquet(input.toString());
+        stream(input, checkpoint);
+
+        assertThat(same("SELECT id FROM streamed")).containsExactly("[0]", "[1]", "[2]", "[3]", "[4]");
+    }
+
+    @Test
+    void aCommitWhoseReplyWasLostSucceedsThoughTheTableNoLongerTakesAppends() throws IOException {
+        create("lost", PLAIN, "");
+        try (Relay relay = relayed("first")) {
+            relay.loseNextCommitsReply(() -> allowAppends("lost", false));
+            spark.sql("INSERT INTO first.default.lost " + PLAIN);
+        }
+
+        assertThat(client.table("lost").describe().version()).isEqualTo(2);
+        assertThat(same("SELECT * FROM lost")).isEqualTo(fromSpark(PLAIN));
+    }
+
+    @Test
+    void sparkKeepsItsFilesIfTheRepeatOfACommitThatLandedIsTurnedAwayUnread() throws IOException {
+        create("cut", PLAIN, "");
+        try (Relay relay = relayed("second")) {
+            relay.loseNextCommitsReply(relay::cutCommitsShort);
+            assertThatThrownBy(() -> spark.sql("INSERT INTO second.default.cut " + PLAIN))
+                    .hasStackTraceContaining("CommitStateUnknownException");
+        }
+
+        assertThat(same("SELECT * FROM cut")).isEqualTo(fromSpark(PLAIN));
+    }
+
+    private static Relay relayed(String catalog) throws IOException {
+        Relay relay = new Relay(coordinator.url());
+        spark.conf().set("spark.sql.catalog." + catalog, "org.apache.iceberg.spark.SparkCatalog");
+        spark.conf().set("spark.sql.catalog." + catalog + ".type", "rest");
+        spark.conf().set("spark.sql.catalog." + catalog + ".uri", relay.url() + "/iceberg");
+        return relay;
+    }
+
+    private static void stream(Path input, Path checkpoint) throws Exception {
+        boolean ended = spark.readStream()
+                .schema("id long, part int")
+                .parquet(input.toString())
+                .writeStream()
+                .format("iceberg")
+                .option("checkpointLocation", checkpoint.toString())
+                .trigger(Trigger.AvailableNow())
+                .toTable("streamed")
+                .awaitTermination(120_000);
+        assertThat(ended).isTrue();
+    }
+
+    private static void allowAppends(String table, boolean allowed) {
+        client.table(table).alter(new TableChange(null, null, Map.of(TableProperties.ICEBERG_APPENDS, "" + allowed)));
+    }
+
+    /** A table that takes appends, with the columns of a query. */
+    private static String create(String table, String select, String partitionBy) throws IOException {
+        Map<String, Object> definition = Map.of(
+                "schema",
+                        Json.mapper()
+                                .readTree(spark.sql(select).schema().json())
+                                .get("fields"),
+                "partitionBy", partitionBy.isEmpty() ? List.of() : List.of(partitionBy.split(" ", -1)),
+                "properties", Map.of(TableProperties.ICEBERG_APPENDS, "true"));
+        client.create(table, Json.mapper().convertValue(definition, TableDefinition.class));
+        return table;
+    }
+}
