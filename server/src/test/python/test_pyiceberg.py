@@ -6,6 +6,8 @@ import os
 import unittest
 import urllib.request
 import uuid
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
@@ -76,6 +78,78 @@ class Fixture:
 
     def load(self) -> Table:
         return load_catalog("ledger", uri=COORDINATOR + "/iceberg").load_table("default." + self.name)
+
+
+class AppendTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.table = Fixture({"id": "long", "kg": "double", "hour": "integer"}, ["hour"])
+        call("PATCH", self.table.name, {"properties": {"iceberg.appends": "true"}})
+
+    def rows(self, *ids: int) -> pa.Table:
+        hours = pa.array([each % 2 for each in ids], pa.int32())
+        return pa.table({"id": pa.array(ids, pa.int64()), "kg": pa.array([1.0] * len(ids), "double"), "hour": hours})
+
+    def ids(self) -> list[int]:
+        return sorted(self.table.load().scan().to_arrow()["id"].to_pylist())
+
+    def test_writers_that_loaded_the_same_version_do_not_conflict(self) -> None:
+        writers = [self.table.load() for _ in range(8)]
+        with ThreadPoolExecutor(8) as threads:
+            list(threads.map(lambda i: writers[i].append(self.rows(i)), range(8), timeout=120))
+
+        self.assertEqual(self.ids(), list(range(8)))
+        self.assertIn(3, writers[3].scan().to_arrow()["id"].to_pylist())
+
+    def test_a_transaction_of_appends_is_one_version(self) -> None:
+        with self.table.load().transaction() as both:
+            both.append(self.rows(1, 2))
+            both.append(self.rows())
+            both.append(self.rows(3))
+
+        self.assertEqual(self.ids(), [1, 2, 3])
+        self.assertEqual(call("GET", self.table.name)["version"], 2)
+
+    def test_whatever_is_no_append_fails_and_changes_nothing(self) -> None:
+        self.table.load().append(self.rows(1, 2))
+        changes: list[Callable[[Table], object]] = [
+            lambda table: table.overwrite(self.rows(3)),
+            lambda table: table.delete("id = 1"),
+            lambda table: table.dynamic_partition_overwrite(self.rows(3)),
+            lambda table: table.upsert(self.rows(1).set_column(1, "kg", [[2.0]]), ["id"]),
+            lambda table: table.append(self.rows(3), branch="other"),
+        ]
+        for change in changes:
+            self.assertRaisesRegex(Exception, "appends", change, self.table.load())
+        self.assertEqual(self.ids(), [1, 2])
+
+    def test_a_nan_is_not_hidden_by_a_maximum(self) -> None:
+        self.table.load().append(self.rows(1, 3).set_column(1, "kg", [[1.0, float("nan")]]))
+
+        for where, files in (("kg%3E5", 1), ("kg%3C1", 0), ("id%3E3", 0)):
+            with urllib.request.urlopen(f"{COORDINATOR}/v1/tables/{self.table.name}/files?where={where}") as plan:
+                self.assertEqual(json.loads(plan.readlines()[-1])["end"]["files"], files)
+
+    def test_a_numbered_batch_is_taken_once(self) -> None:
+        for epoch in (0, 1, 1, 0, 2):
+            self.table.load().append(self.rows(epoch), {"ledgerline.app": "job", "ledgerline.epoch": str(epoch)})
+
+        self.assertEqual(self.ids(), [0, 1, 2])
+
+    def test_a_file_that_does_not_fit_is_refused_with_the_reason(self) -> None:
+        file = self.table.folder / "added.parquet"
+        fitting = self.rows(1)
+        for swapped, reason in (
+            (fitting.rename_columns(["id", "kh", "hour"]), "has a column 'kh'"),
+            (fitting.rename_columns(["kg", "id", "hour"]), "stores the column 'id' as a double"),
+            (self.rows(2), "with another value"),
+            (self.rows(1, 3, 5), "is no Parquet file of"),
+        ):
+            pq.write_table(fitting, file, store_schema=False)
+            adding = self.table.load().transaction()
+            adding.add_files([str(file)], check_duplicate_files=False)
+            pq.write_table(swapped, file, store_schema=False)
+            self.assertRaisesRegex(BadRequestError, reason, adding.commit_transaction)
+        self.assertEqual(self.ids(), [])
 
 
 class PyIcebergTest(unittest.TestCase):

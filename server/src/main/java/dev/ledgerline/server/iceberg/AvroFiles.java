@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import org.apache.avro.file.CodecFactory;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.CorruptException;
@@ -29,7 +30,8 @@ final class AvroFiles {
     static byte[] write(Schema schema, List<GenericRecord> records) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataFileWriter<GenericRecord> out = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
-            out.create(schema, bytes);
+            // PyIceberg cannot read a file that names no codec.
+out.setCodec(CodecFactory.nullCodec()).create(schema, bytes);
             for (GenericRecord record : records) {
                 out.append(record);
             }
