@@ -30,6 +30,7 @@
     <module>spark</module>
     <module>dist</module>
     <module>verification/iceberg-test</module>
+    <module>verification/ingest-test</module>
     <module>verification/check</module>
   </modules>
 

@@ -111,7 +111,7 @@ def _store(
         writer.write_table(file.rows)
         writer.add_key_value_metadata(_checksums.BLANK_CLAIM)
     content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
-    stats = statistics(file.rows, columns)
+    stats = statistics(file.rows, columns) | {"conforms": True}
     described = {"keys": keys(file.rows, key_columns)} if key_columns else {}
     folder.create(file.path, content)
     return {

@@ -30,7 +30,10 @@ public final class FileStatistics {
         return json.path("nullCount").path(column.name()).asLong(-1) == 0;
     }
 
-    public String toJson() {
+    /** States that no plan needs to look into the file, if {@link Conformance} has found so. */
+public FileStatistics conforming(boolean conforms) { if (conforms) { json.put("conforms", true); } return this; }
+
+public String toJson() {
         return json.toString();
     }
 

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Keys;
@@ -48,6 +49,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final TableDefinition table;
     private final ColumnLookup columns;
     private final FooterStatistics footers;
+private final Conformance conformance;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
     /** Spark leaves the hidden columns that a rewrite has named at the end of its rows. */
@@ -74,6 +76,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         this.table = settings.parsedDefinition();
         this.columns = new ColumnLookup(table);
         this.footers = FooterStatistics.ofSparksFiles(table);
+this.conformance = new Conformance(table);
         this.store = new TableStore(settings.table());
         this.partitionSchema = settings.layout().partitionSchema();
         List<Expression> keys = Stream.of(partitionSchema.fields())
@@ -122,7 +125,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
         WrittenFile.finish(local, columns);
         long size = Files.size(local);
         String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
-        String stats = footers.read(local, path).statistics().toJson();
+        FooterStatistics.Described footer = footers.read(local, path);
+String stats = footer.statistics().conforming(conformance.isMetBy(footer.file())).toJson();
         written.add(new DataFile(
                 path,
                 size,

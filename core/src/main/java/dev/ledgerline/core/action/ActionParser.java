@@ -205,7 +205,7 @@ public final class ActionParser {
                     json.nextToken();
                 }
             }
-            default -> stats.parse(json);
+            default -> flags |= stats.parse(json);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.action;
 
+import dev.ledgerline.core.run.RowBatch;
 import static dev.ledgerline.api.LedgerlineException.badRequest;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -33,6 +34,7 @@ final class StatsParser {
     private final List<LongVector> besideLostBounds = new ArrayList<>();
 
     private boolean hasBounds;
+private boolean conforms;
 
     StatsParser(ActionSchema schema, Slots slots) {
         this.schema = schema;
@@ -40,8 +42,14 @@ final class StatsParser {
         fromDeltaLog = schema.dialect.isFromDelta();
     }
 
-    /** Reads the value that the parser stands on: an object, or a string that holds one. */
-    void parse(JsonParser json) throws IOException {
+    /** Reads the value that the parser stands on: an object, or a string that holds one. Returns the flags that it sets. */
+int parse(JsonParser json) throws IOException {
+conforms = false;
+parseValue(json);
+return conforms ? RowBatch.CONFORMS : 0;
+}
+
+private void parseValue(JsonParser json) throws IOException {
         if (!json.hasToken(JsonToken.VALUE_STRING)) {
             parseObject(json);
             return;
@@ -68,6 +76,7 @@ final class StatsParser {
             }
             switch (name) {
                 case "numRecords" -> parseNumRecords(json);
+case "conforms" -> { conforms = !fromDeltaLog && json.hasToken(JsonToken.VALUE_TRUE); json.skipChildren(); }
                 case "minValues" -> parseSection(json, Section.MIN);
                 case "maxValues" -> parseSection(json, Section.MAX);
                 case "nullCount" -> parseSection(json, Section.NULL_COUNT);

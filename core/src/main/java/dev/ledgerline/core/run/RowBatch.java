@@ -17,7 +17,10 @@ public final class RowBatch {
     public static final int DATA_CHANGE = 1;
     /** Flag: the path lies under the table's read-only root. */
     public static final int EXTERNAL = 2;
-    /** The flags that a run keeps. */
+    /** Flag: its writer states that the file has the table's field ids, types and partition columns, and nothing else. */
+public static final int CONFORMS = 8;
+
+/** The flags that a run keeps. */
     public static final int ALL_FLAGS = 15;
 
     private static final byte[] NO_BYTES = {};

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.vacuum;
 
+import java.util.stream.Collectors;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.run.KeyMerge;
@@ -54,8 +55,13 @@ final class Orphans {
                         WriteNotes.PATIENCE.toMillis(),
                         state.definition().retention().toMillis());
         StockFolders folders = StockFolders.of(state.id());
-        forEachOld(folders.data(), oldMillis, paths -> round(paths, table.current(), dryRun, delete));
-        forEachOld(folders.manifests(), oldMillis, paths -> takeManifests(paths, delete));
+        forEachOld(folders.data(), oldMillis, paths -> {
+// Hadoop stores one beside each file in a directory.
+takeUnclaimed(paths, ".crc", delete);
+paths.removeIf(path -> path.endsWith(".crc"));
+round(paths, table.current(), dryRun, delete);
+});
+        forEachOld(folders.manifests(), oldMillis, paths -> { takeUnclaimed(paths, ".crc", delete); takeUnclaimed(paths, ".avro", delete); });
     }
 
     private void forEachOld(String folder, long oldMillis, Consumer<Set<String>> take) {
@@ -82,14 +88,12 @@ final class Orphans {
         }
     }
 
-    /** No commit names a manifest, so none is claimed. */
-    private void takeManifests(Set<String> paths, Consumer<List<Dated>> delete) {
-        try (DeadFiles deadFiles = new DeadFiles(storage)) {
-            delete.accept(storedAmong(pathsOf(deadFiles.unknownAmong(paths, table.current())).stream()
-                    .filter(path -> path.contains(".avro"))
-                    .toList()));
-        }
-    }
+/** For files that hold no rows. No commit will name them, so they need no claim. */
+private void takeUnclaimed(Set<String> paths, String ending, Consumer<List<Dated>> delete) {
+Set<String> chosen = paths.stream().filter(path -> path.endsWith(ending)).collect(Collectors.toSet());
+if (!chosen.isEmpty()) { try (DeadFiles deadFiles = new DeadFiles(storage)) {
+delete.accept(storedAmong(pathsOf(deadFiles.unknownAmong(chosen, table.current())))); } }
+}
 
     private void takeNoted(long nowMillis, boolean dryRun, Consumer<List<Dated>> delete) {
         List<String> overdue = notes.overdue(nowMillis, "", NOTES_PER_ROUND);

@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.data;
 
+import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KeyHash;
 import dev.ledgerline.api.LedgerlineException;
@@ -138,7 +139,8 @@ public final class FileWriter {
         List<Map<String, @Nullable String>> partitions = StoredPartitions.read(engine, table.partitionColumns(), alike);
         List<Map<String, Keys>> keys =
                 paths.parallelStream().map(path -> keysOf(path, table, engine)).toList();
-        long now = System.currentTimeMillis();
+        boolean conforms = new Conformance(table).isMetBy(footers.get(0).file());
+long now = System.currentTimeMillis();
         List<LocalFile> files = new ArrayList<>();
         for (int i = 0; i < paths.size(); i++) {
             Path path = paths.get(i);
@@ -148,7 +150,7 @@ public final class FileWriter {
                             path.toFile().length())
                     .withModificationTime(now)
                     .withPartitionValues(partition)
-                    .withStats(footers.get(i).statistics().toJson())
+                    .withStats(footers.get(i).statistics().conforming(conforms).toJson())
                     .withKeys(keys.get(i));
             files.add(new LocalFile(entry, path));
         }

@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg;
 
-import org.apache.avro.file.CodecFactory;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.CorruptException;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
@@ -31,7 +31,7 @@ final class AvroFiles {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataFileWriter<GenericRecord> out = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
             // PyIceberg cannot read a file that names no codec.
-out.setCodec(CodecFactory.nullCodec()).create(schema, bytes);
+            out.setCodec(CodecFactory.nullCodec()).create(schema, bytes);
             for (GenericRecord record : records) {
                 out.append(record);
             }

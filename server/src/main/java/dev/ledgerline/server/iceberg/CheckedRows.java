@@ -27,7 +27,9 @@ final class CheckedRows {
         byGaps.computeIfAbsent(gaps, unused -> new RoaringBitmap()).add(row);
     }
 
-    /** Comes before {@link #add}, for a file that was committed without its count. */
+    synchronized void add(RoaringBitmap rows, ColumnLookup.Gaps gaps) { byGaps.computeIfAbsent(gaps, unused -> new RoaringBitmap()).or(rows); }
+
+/** Comes before {@link #add}, for a file that was committed without its count. */
     synchronized void addRecordCount(int row, long records) {
         if (!counted.checkedAdd(row)) {
             return;

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.DataType;
@@ -46,19 +47,20 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Refuses a page of a plan that holds a file which Iceberg would silently misread, and finds the files which only its
  * readers by position would, and the record counts that were not committed. A commit never opens a data file, so this is
- * the only place that can know. It reads the footers of planned files alone, which the client is about to open anyway,
- * and remembers those that passed. For one request.
+ * the only place that can know. It reads the footers of the planned files that are not stated to conform, and remembers
+ * those that passed. For one request.
  */
 final class FileCheck {
-    /** Half of the threads that wait for the store, so that commits keep the others. */
-    private static final int READERS = 16;
+private static final ColumnLookup.Gaps NO_GAPS = new ColumnLookup.Gaps(new BitSet(), new BitSet(), List.of());
 
     /** Each holds a page of a file. */
     private static final int PAGE_READERS = 4;
 
-    private static final int BATCH_FILES = 1_024;
+    /** Each batch waits for its slowest read. */
+private static final int BATCH_FILES = 4_096;
 
     private final Resources resources;
+private final WaitingThreads readers;
     private final TableInfo table;
     private final Reader reader;
     private final ColumnLookup columns;
@@ -73,6 +75,9 @@ final class FileCheck {
     private final List<Vector> batchPartitions;
 
     private @Nullable Store importedFolder;
+private volatile @Nullable Judged lastJudged;
+
+private record Judged(StoredFooter footer, ColumnLookup.Gaps gaps) {}
 
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. A copy of a table has the same id and runs, but its own files and later columns. */
     private record Passed(String location, String tableId, int leaves, int schemaHash, RunId run) {}
@@ -81,9 +86,10 @@ final class FileCheck {
             Store folder, String path, long size, Run run, int row, boolean counted, CheckedRows passed) {}
 
     /** @param table at its newest version, since a client may read any version with the newest columns */
-    FileCheck(Resources resources, TableInfo table, Reader reader) {
+    FileCheck(Resources resources, WaitingThreads readers, TableInfo table, Reader reader) {
         this.reader = reader;
         this.resources = resources;
+this.readers = readers;
         this.table = table;
         columns = new ColumnLookup(table.definition());
         hazards = new Hazards(table.definition());
@@ -270,9 +276,11 @@ final class FileCheck {
     }
 
     private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed) {
+RoaringBitmap conforming = new RoaringBitmap();
         for (EntryCursor entry = run.entries(rows); entry.advance(); ) {
             int index = values.seek(run, entry.row());
             boolean counted = values.recordCounts().isPresent(index);
+if (counted && (entry.flags() & RowBatch.CONFORMS) != 0) { conforming.add(entry.row()); continue; }
             for (int column = 0; column < batchPartitions.size(); column++) {
                 batchPartitions.get(column).copy(batch.size(), values.partitionValues(column), index);
             }
@@ -281,42 +289,39 @@ final class FileCheck {
                 readBatch();
             }
         }
+passed.add(conforming, NO_GAPS);
     }
 
     private void readBatch() {
         TableDefinition definition = table.definition();
         Semaphore share = Pages.newShare(resources.memory(), Use.PLAN);
-        resources.cores().forEachBlocking(Math.min(READERS, batch.size()), first -> {
-            StoredFooter lastGood = null;
-            ColumnLookup.Gaps gaps = null;
-            for (int i = first; i < batch.size(); i += READERS) {
-                Planned file = batch.get(i);
-                Pages pages = new Pages(resources.memory(), Use.PLAN, file.folder, file.path, share);
-                StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i, pages);
-                StoredFooter footer = StoredFooter.of(
-                        file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES, stored.columns(), stored);
-                if (footer == null) {
-                    requireCounted(file);
-                    continue;
-                }
-                if (gaps == null || lastGood == null || !footer.isAlike(lastGood)) {
-                    FileColumn schema = FileColumn.of(footer.schema());
-                    requireReadable(file, schema);
-                    lastGood = footer;
-                    gaps = columns.gaps(schema, hazards.of(footer));
-                }
-                if (!file.counted) {
-                    file.passed.addRecordCount(file.row, footer.records());
-                }
-                List<Hazard> found = stored.addedTo(standing(gaps.hazards(), file));
-                file.passed.add(file.row, gaps.with(NullCounts.addedTo(found, definition, footer, pages, file.size)));
-            }
-        });
+readers.forEach(batch.size(), i -> {
+Planned file = batch.get(i);
+Pages pages = new Pages(resources.memory(), Use.PLAN, file.folder, file.path, share);
+StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i, pages);
+StoredFooter footer = StoredFooter.of(file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES, stored.columns(), stored);
+if (footer == null) { requireCounted(file); return; }
+ColumnLookup.Gaps gaps = gapsOf(file, footer);
+if (!file.counted) { file.passed.addRecordCount(file.row, footer.records()); }
+List<Hazard> found = stored.addedTo(standing(gaps.hazards(), file));
+file.passed.add(file.row, gaps.with(NullCounts.addedTo(found, definition, footer, pages, file.size)));
+});
         batch.clear();
         batchPartitions.forEach(Vector::clear);
     }
 
-    /** Most files in the legacy calendar or with INT96 hold no value that is far enough out for it to matter. */
+    private ColumnLookup.Gaps gapsOf(Planned file, StoredFooter footer) {
+Judged known = lastJudged;
+if (known == null || !footer.isAlike(known.footer)) {
+FileColumn schema = FileColumn.of(footer.schema());
+requireReadable(file, schema);
+known = new Judged(footer, columns.gaps(schema, hazards.of(footer)));
+lastJudged = known;
+}
+return known.gaps;
+}
+
+/** Most files in the legacy calendar or with INT96 hold no value that is far enough out for it to matter. */
     private List<Hazard> standing(List<Hazard> possible, Planned file) {
         if (possible.stream().noneMatch(Hazard::dependsOnValues)) {
             return possible;

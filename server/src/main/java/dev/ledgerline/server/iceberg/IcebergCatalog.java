@@ -33,7 +33,7 @@ public final class IcebergCatalog {
     private static final String TABLES = NAMESPACES + "/{namespace}/tables";
     private static final String TABLE = TABLES + "/{table}";
     private static final String OUR_TABLES = ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE);
-    private static final int FOOTER_READERS = 64;
+    
 
     private final Ledger ledger;
     private final Admission lanes;
@@ -46,8 +46,9 @@ public final class IcebergCatalog {
         this.ledger = ledger;
         this.lanes = lanes;
         this.cache = resources.cache();
-        this.appends = new Appends(resources, new WaitingThreads(Platform.system(), FOOTER_READERS));
-        ScanPlanning planning = new ScanPlanning(ledger, resources, lanes);
+        // Each has its own, so that no plan holds up a commit.
+this.appends = new Appends(resources, footerReaders(lanes));
+        ScanPlanning planning = new ScanPlanning(ledger, resources, footerReaders(lanes), lanes);
         String paging = "pageToken&pageSize";
         routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config));
         add("icebergListNamespaces", "GET", NAMESPACES + "?parent&" + paging, this::listNamespaces);
@@ -92,7 +93,10 @@ public final class IcebergCatalog {
         endpoints.add(method + " /v1/{prefix}" + pathAndQuery.split("\\?", 2)[0]);
     }
 
-    private void config(Exchange exchange) {
+    /** A reader of footers holds less than a small write does, so their number follows the heap in the same way. */
+private static WaitingThreads footerReaders(Admission lanes) { return new WaitingThreads(Platform.system(), 2 * lanes.commits().places()); }
+
+private void config(Exchange exchange) {
         Map<String, String> defaults = Map.of("snapshot-loading-mode", "refs");
         // PyIceberg would otherwise look for manifests. 0.11 reads the first name, and 0.12 the second.
         Map<String, String> overrides = Map.of("rest-scan-planning-enabled", "true", "scan-planning-mode", "server");

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.core.runtime.WaitingThreads;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -37,7 +38,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Plans scans for Iceberg clients. A short plan comes at once, and a long one as tokens for its pages. */
-record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
+record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, Admission lanes) {
     private static final int FILES_PER_PAGE = 10_000;
 
     /** Bounds the list of tokens. Pages are streamed, so fewer and longer ones cost a coordinator no memory. */
@@ -156,7 +157,7 @@ record ScanPlanning(Ledger ledger, Resources resources, Admission lanes) {
         Queue<Selection> planned = new ConcurrentLinkedQueue<>();
         ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
         JsonNode filter = parse(page.filter());
-        CheckedPage checked = new FileCheck(resources, newest, page.reader())
+        CheckedPage checked = new FileCheck(resources, readers, newest, page.reader())
                 .requireReadable(
                         planned,
                         page.selectedAmong(newest.schema().size()),

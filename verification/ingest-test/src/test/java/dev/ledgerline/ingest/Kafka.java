@@ -83,7 +83,9 @@ final class Kafka {
 
     void produce(int events) throws Exception {
         try (var producer = new KafkaProducer<>(
-                Map.of("bootstrap.servers", broker, "enable.metrics.push", false), new StringSerializer(), new StringSerializer())) {
+                Map.of("bootstrap.servers", broker, "enable.metrics.push", false),
+                new StringSerializer(),
+                new StringSerializer())) {
             for (int id = 0; id < events; id++) {
                 producer.send(new ProducerRecord<>("events", event(id))).get(3, TimeUnit.MINUTES);
                 Thread.sleep(1000 / IngestTest.EVENTS_PER_SECOND);
