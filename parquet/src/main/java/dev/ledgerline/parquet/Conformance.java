@@ -1,6 +1,5 @@
 package dev.ledgerline.parquet;
 
-import java.util.Set;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,8 @@ public final class Conformance {
     private final FooterStatistics statistics;
     private volatile @Nullable Verdict last;
 
-/** @param isComplete whether such a file has field ids and all partition columns */
-private record Verdict(StoredFooter footer, Optional<String> misfit, boolean isComplete) {}
+    /** @param isComplete whether such a file has field ids and all partition columns */
+    private record Verdict(StoredFooter footer, Optional<String> misfit, boolean isComplete) {}
 
     public Conformance(TableDefinition table) {
         this.table = table;
@@ -48,8 +48,10 @@ private record Verdict(StoredFooter footer, Optional<String> misfit, boolean isC
         if (footer == null || footer.columns().isEmpty()) {
             throw refusal(file, "is missing, or is no Parquet file of " + size + " bytes");
         }
-Verdict verdict = judge(footer);
-if (verdict.misfit.isPresent()) { throw refusal(file, verdict.misfit.get()); }
+        Verdict verdict = judge(footer);
+        if (verdict.misfit.isPresent()) {
+            throw refusal(file, verdict.misfit.get());
+        }
         List<Hazard> ofPartitions = partitions.addedTo(List.of());
         for (Hazard hazard : ofPartitions) {
             if (hazard.cause() == Hazard.Cause.OTHER_PARTITION) {
@@ -58,30 +60,37 @@ if (verdict.misfit.isPresent()) { throw refusal(file, verdict.misfit.get()); }
         }
         FileStatistics stated = gathered.finish(footer.records());
         requireValues(file, stated, partitionValues, footer.records());
-return footer.origin().hasReliableStatistics()
-? stated.conforming(verdict.isComplete && ofPartitions.isEmpty() && footer.nullDictionaries().isEmpty()) : new FileStatistics(footer.records());
-}
+        return footer.origin().hasReliableStatistics()
+                ? stated.conforming(verdict.isComplete
+                        && ofPartitions.isEmpty()
+                        && footer.nullDictionaries().isEmpty())
+                : new FileStatistics(footer.records());
+    }
 
-/** For a file that Ledgerline has just written, whose values are right but whose schema may have more than the table's. */
-public boolean isMetBy(ParquetFile own) {
-Verdict verdict = judge(new StoredFooter(own.layout().schema(), own.rows(), own.layout().origin(), Set.of(), List.of(), Map.of()));
-return verdict.isComplete && verdict.misfit.isEmpty();
-}
+    /** For a file that Ledgerline has just written, whose values are right but whose schema may have more than the table's. */
+    public boolean isMetBy(ParquetFile own) {
+        Verdict verdict = judge(new StoredFooter(
+                own.layout().schema(), own.rows(), own.layout().origin(), Set.of(), List.of(), Map.of()));
+        return verdict.isComplete && verdict.misfit.isEmpty();
+    }
 
-private Verdict judge(StoredFooter footer) {
-Verdict known = last;
-if (known != null && footer.isAlike(known.footer)) { return known; }
-FileColumn root = FileColumn.of(footer.schema());
-ColumnLookup.Gaps gaps = columns.gaps(root, hazards.of(footer));
-DataType stored = new DataType.Struct(footer.columns().orElseThrow().fields());
-Optional<String> misfit = unknownField(stored, new DataType.Struct(table.schema()))
-.map(name -> "has a column '" + name + "', which the table lacks or stores under another name")
-.or(() -> columns.misreading(root))
-.or(() -> gaps.hazards().stream().map(Hazard::problem).findFirst());
-Verdict verdict = new Verdict(footer, misfit, root.hasIds() && gaps.absent().isEmpty());
-last = verdict;
-return verdict;
-}
+    private Verdict judge(StoredFooter footer) {
+        Verdict known = last;
+        if (known != null && footer.isAlike(known.footer)) {
+            return known;
+        }
+        FileColumn root = FileColumn.of(footer.schema());
+        ColumnLookup.Gaps gaps = columns.gaps(root, hazards.of(footer));
+        DataType stored = new DataType.Struct(footer.columns().orElseThrow().fields());
+        Optional<String> misfit = unknownField(stored, new DataType.Struct(table.schema()))
+                .map(name -> "has a column '" + name + "', which the table lacks or stores under another name")
+                .or(() -> columns.misreading(root))
+                .or(() -> gaps.hazards().stream().map(Hazard::problem).findFirst());
+        Verdict verdict =
+                new Verdict(footer, misfit, root.hasIds() && gaps.absent().isEmpty());
+        last = verdict;
+        return verdict;
+    }
 
     private static Optional<String> unknownField(DataType stored, DataType wanted) {
         if (stored instanceof DataType.Array array && wanted instanceof DataType.Array other) {

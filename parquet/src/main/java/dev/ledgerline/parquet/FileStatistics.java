@@ -31,9 +31,14 @@ public final class FileStatistics {
     }
 
     /** States that no plan needs to look into the file, if {@link Conformance} has found so. */
-public FileStatistics conforming(boolean conforms) { if (conforms) { json.put("conforms", true); } return this; }
+    public FileStatistics conforming(boolean conforms) {
+        if (conforms) {
+            json.put("conforms", true);
+        }
+        return this;
+    }
 
-public String toJson() {
+    public String toJson() {
         return json.toString();
     }
 

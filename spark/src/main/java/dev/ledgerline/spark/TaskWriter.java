@@ -1,12 +1,12 @@
 package dev.ledgerline.spark;
 
-import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Keys;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.parquet.FileKeys;
 import dev.ledgerline.parquet.FooterStatistics;
 import dev.ledgerline.parquet.PartitionPaths;
@@ -49,7 +49,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final TableDefinition table;
     private final ColumnLookup columns;
     private final FooterStatistics footers;
-private final Conformance conformance;
+    private final Conformance conformance;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
     /** Spark leaves the hidden columns that a rewrite has named at the end of its rows. */
@@ -76,7 +76,7 @@ private final Conformance conformance;
         this.table = settings.parsedDefinition();
         this.columns = new ColumnLookup(table);
         this.footers = FooterStatistics.ofSparksFiles(table);
-this.conformance = new Conformance(table);
+        this.conformance = new Conformance(table);
         this.store = new TableStore(settings.table());
         this.partitionSchema = settings.layout().partitionSchema();
         List<Expression> keys = Stream.of(partitionSchema.fields())
@@ -126,7 +126,9 @@ this.conformance = new Conformance(table);
         long size = Files.size(local);
         String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
         FooterStatistics.Described footer = footers.read(local, path);
-String stats = footer.statistics().conforming(conformance.isMetBy(footer.file())).toJson();
+        String stats = footer.statistics()
+                .conforming(conformance.isMetBy(footer.file()))
+                .toJson();
         written.add(new DataFile(
                 path,
                 size,

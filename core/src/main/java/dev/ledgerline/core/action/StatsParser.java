@@ -1,6 +1,5 @@
 package dev.ledgerline.core.action;
 
-import dev.ledgerline.core.run.RowBatch;
 import static dev.ledgerline.api.LedgerlineException.badRequest;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -11,6 +10,7 @@ import dev.ledgerline.core.action.ActionSchema.Group;
 import dev.ledgerline.core.action.ActionSchema.Section;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.LongVector;
+import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Vector;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class StatsParser {
     private final List<LongVector> besideLostBounds = new ArrayList<>();
 
     private boolean hasBounds;
-private boolean conforms;
+    private boolean conforms;
 
     StatsParser(ActionSchema schema, Slots slots) {
         this.schema = schema;
@@ -43,13 +43,13 @@ private boolean conforms;
     }
 
     /** Reads the value that the parser stands on: an object, or a string that holds one. Returns the flags that it sets. */
-int parse(JsonParser json) throws IOException {
-conforms = false;
-parseValue(json);
-return conforms ? RowBatch.CONFORMS : 0;
-}
+    int parse(JsonParser json) throws IOException {
+        conforms = false;
+        parseValue(json);
+        return conforms ? RowBatch.CONFORMS : 0;
+    }
 
-private void parseValue(JsonParser json) throws IOException {
+    private void parseValue(JsonParser json) throws IOException {
         if (!json.hasToken(JsonToken.VALUE_STRING)) {
             parseObject(json);
             return;
@@ -76,7 +76,10 @@ private void parseValue(JsonParser json) throws IOException {
             }
             switch (name) {
                 case "numRecords" -> parseNumRecords(json);
-case "conforms" -> { conforms = !fromDeltaLog && json.hasToken(JsonToken.VALUE_TRUE); json.skipChildren(); }
+                case "conforms" -> {
+                    conforms = !fromDeltaLog && json.hasToken(JsonToken.VALUE_TRUE);
+                    json.skipChildren();
+                }
                 case "minValues" -> parseSection(json, Section.MIN);
                 case "maxValues" -> parseSection(json, Section.MAX);
                 case "nullCount" -> parseSection(json, Section.NULL_COUNT);

@@ -18,9 +18,9 @@ public final class RowBatch {
     /** Flag: the path lies under the table's read-only root. */
     public static final int EXTERNAL = 2;
     /** Flag: its writer states that the file has the table's field ids, types and partition columns, and nothing else. */
-public static final int CONFORMS = 8;
+    public static final int CONFORMS = 8;
 
-/** The flags that a run keeps. */
+    /** The flags that a run keeps. */
     public static final int ALL_FLAGS = 15;
 
     private static final byte[] NO_BYTES = {};

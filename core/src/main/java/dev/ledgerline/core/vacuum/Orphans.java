@@ -1,6 +1,5 @@
 package dev.ledgerline.core.vacuum;
 
-import java.util.stream.Collectors;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.run.KeyMerge;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The part of a vacuum that deletes the files which a writer noted, or stored in the {@link StockFolders}, and never
@@ -56,12 +56,15 @@ final class Orphans {
                         state.definition().retention().toMillis());
         StockFolders folders = StockFolders.of(state.id());
         forEachOld(folders.data(), oldMillis, paths -> {
-// Hadoop stores one beside each file in a directory.
-takeUnclaimed(paths, ".crc", delete);
-paths.removeIf(path -> path.endsWith(".crc"));
-round(paths, table.current(), dryRun, delete);
-});
-        forEachOld(folders.manifests(), oldMillis, paths -> { takeUnclaimed(paths, ".crc", delete); takeUnclaimed(paths, ".avro", delete); });
+            // Hadoop stores one beside each file in a directory.
+            takeUnclaimed(paths, ".crc", delete);
+            paths.removeIf(path -> path.endsWith(".crc"));
+            round(paths, table.current(), dryRun, delete);
+        });
+        forEachOld(folders.manifests(), oldMillis, paths -> {
+            takeUnclaimed(paths, ".crc", delete);
+            takeUnclaimed(paths, ".avro", delete);
+        });
     }
 
     private void forEachOld(String folder, long oldMillis, Consumer<Set<String>> take) {
@@ -88,12 +91,16 @@ round(paths, table.current(), dryRun, delete);
         }
     }
 
-/** For files that hold no rows. No commit will name them, so they need no claim. */
-private void takeUnclaimed(Set<String> paths, String ending, Consumer<List<Dated>> delete) {
-Set<String> chosen = paths.stream().filter(path -> path.endsWith(ending)).collect(Collectors.toSet());
-if (!chosen.isEmpty()) { try (DeadFiles deadFiles = new DeadFiles(storage)) {
-delete.accept(storedAmong(pathsOf(deadFiles.unknownAmong(chosen, table.current())))); } }
-}
+    /** For files that hold no rows. No commit will name them, so they need no claim. */
+    private void takeUnclaimed(Set<String> paths, String ending, Consumer<List<Dated>> delete) {
+        Set<String> chosen =
+                paths.stream().filter(path -> path.endsWith(ending)).collect(Collectors.toSet());
+        if (!chosen.isEmpty()) {
+            try (DeadFiles deadFiles = new DeadFiles(storage)) {
+                delete.accept(storedAmong(pathsOf(deadFiles.unknownAmong(chosen, table.current()))));
+            }
+        }
+    }
 
     private void takeNoted(long nowMillis, boolean dryRun, Consumer<List<Dated>> delete) {
         List<String> overdue = notes.overdue(nowMillis, "", NOTES_PER_ROUND);

@@ -1,6 +1,5 @@
 package dev.ledgerline.rows.data;
 
-import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KeyHash;
 import dev.ledgerline.api.LedgerlineException;
@@ -13,6 +12,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Keys;
 import dev.ledgerline.command.Folders;
 import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.parquet.FileKeys;
 import dev.ledgerline.parquet.FooterStatistics;
 import dev.ledgerline.parquet.FooterStatistics.Described;
@@ -140,7 +140,7 @@ public final class FileWriter {
         List<Map<String, Keys>> keys =
                 paths.parallelStream().map(path -> keysOf(path, table, engine)).toList();
         boolean conforms = new Conformance(table).isMetBy(footers.get(0).file());
-long now = System.currentTimeMillis();
+        long now = System.currentTimeMillis();
         List<LocalFile> files = new ArrayList<>();
         for (int i = 0; i < paths.size(); i++) {
             Path path = paths.get(i);

@@ -10,7 +10,9 @@ import dev.ledgerline.command.DataFileCheck;
 import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.parquet.PageChecksums;
 import dev.ledgerline.parquet.StoredColumn;
+import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.parquet.StoredSchema;
+import dev.ledgerline.parquet.StoredTypes;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
@@ -121,7 +123,7 @@ public final class ParquetCheck implements DataFileCheck {
         EngineCheck engines = new EngineCheck(table);
         List<ParquetGroup> wellTyped = new ArrayList<>();
         for (ParquetGroup group : new FileScan(engine, table, files).groups()) {
-            Optional<String> mistyped = mistypedColumn(table, group.schema());
+            Optional<String> mistyped = mistypedColumn(table, group);
             if (mistyped.isPresent()) {
                 group.files()
                         .forEach(file -> problems.add(file.name() + ": " + mistyped.get() + ". " + FileScan.REMEDY));
@@ -152,13 +154,25 @@ public final class ParquetCheck implements DataFileCheck {
     }
 
     /** A query would convert the values that fit, but other engines do not. */
-    private static Optional<String> mistypedColumn(TableDefinition table, StoredSchema schema) {
+    private static Optional<String> mistypedColumn(TableDefinition table, ParquetGroup group) {
+        StoredSchema schema = group.schema();
         return table.schema().stream()
                 .filter(column -> !table.partitionBy().contains(column.name()))
                 .flatMap(column -> schema.column(column.physicalName()).stream()
-                        .filter(stored -> !stored.isVoid())
+                        .filter(stored -> !stored.isVoid() && !fitsByBounds(group, stored, column))
                         .flatMap(stored -> differences(stored, column)))
                 .findFirst();
+    }
+
+    /** Iceberg's writers store bytes and shorts as integers, which every engine reads rightly if they are in range. */
+    private static boolean fitsByBounds(ParquetGroup group, StoredColumn stored, Field column) {
+        return stored.nonstandardType().isEmpty()
+                && StoredTypes.misfit(group.schema(), column).isPresent()
+                && group.files().stream()
+                        .map(file -> StoredFooter.of(file.path(), file.name())
+                                .columns()
+                                .orElseThrow())
+                        .allMatch(file -> StoredTypes.misfit(file, column).isEmpty());
     }
 
     private static Stream<String> differences(StoredColumn stored, Field column) {

@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;

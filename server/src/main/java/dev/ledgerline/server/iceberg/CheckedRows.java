@@ -27,9 +27,11 @@ final class CheckedRows {
         byGaps.computeIfAbsent(gaps, unused -> new RoaringBitmap()).add(row);
     }
 
-    synchronized void add(RoaringBitmap rows, ColumnLookup.Gaps gaps) { byGaps.computeIfAbsent(gaps, unused -> new RoaringBitmap()).or(rows); }
+    synchronized void add(RoaringBitmap rows, ColumnLookup.Gaps gaps) {
+        byGaps.computeIfAbsent(gaps, unused -> new RoaringBitmap()).or(rows);
+    }
 
-/** Comes before {@link #add}, for a file that was committed without its count. */
+    /** Comes before {@link #add}, for a file that was committed without its count. */
     synchronized void addRecordCount(int row, long records) {
         if (!counted.checkedAdd(row)) {
             return;

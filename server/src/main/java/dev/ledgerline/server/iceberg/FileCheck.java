@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.DataType;
@@ -17,6 +16,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.FileColumn;
@@ -51,16 +51,16 @@ import org.roaringbitmap.RoaringBitmap;
  * those that passed. For one request.
  */
 final class FileCheck {
-private static final ColumnLookup.Gaps NO_GAPS = new ColumnLookup.Gaps(new BitSet(), new BitSet(), List.of());
+    private static final ColumnLookup.Gaps NO_GAPS = new ColumnLookup.Gaps(new BitSet(), new BitSet(), List.of());
 
     /** Each holds a page of a file. */
     private static final int PAGE_READERS = 4;
 
     /** Each batch waits for its slowest read. */
-private static final int BATCH_FILES = 4_096;
+    private static final int BATCH_FILES = 4_096;
 
     private final Resources resources;
-private final WaitingThreads readers;
+    private final WaitingThreads readers;
     private final TableInfo table;
     private final Reader reader;
     private final ColumnLookup columns;
@@ -75,9 +75,9 @@ private final WaitingThreads readers;
     private final List<Vector> batchPartitions;
 
     private @Nullable Store importedFolder;
-private volatile @Nullable Judged lastJudged;
+    private volatile @Nullable Judged lastJudged;
 
-private record Judged(StoredFooter footer, ColumnLookup.Gaps gaps) {}
+    private record Judged(StoredFooter footer, ColumnLookup.Gaps gaps) {}
 
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. A copy of a table has the same id and runs, but its own files and later columns. */
     private record Passed(String location, String tableId, int leaves, int schemaHash, RunId run) {}
@@ -89,7 +89,7 @@ private record Judged(StoredFooter footer, ColumnLookup.Gaps gaps) {}
     FileCheck(Resources resources, WaitingThreads readers, TableInfo table, Reader reader) {
         this.reader = reader;
         this.resources = resources;
-this.readers = readers;
+        this.readers = readers;
         this.table = table;
         columns = new ColumnLookup(table.definition());
         hazards = new Hazards(table.definition());
@@ -276,11 +276,14 @@ this.readers = readers;
     }
 
     private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed) {
-RoaringBitmap conforming = new RoaringBitmap();
+        RoaringBitmap conforming = new RoaringBitmap();
         for (EntryCursor entry = run.entries(rows); entry.advance(); ) {
             int index = values.seek(run, entry.row());
             boolean counted = values.recordCounts().isPresent(index);
-if (counted && (entry.flags() & RowBatch.CONFORMS) != 0) { conforming.add(entry.row()); continue; }
+            if (counted && (entry.flags() & RowBatch.CONFORMS) != 0) {
+                conforming.add(entry.row());
+                continue;
+            }
             for (int column = 0; column < batchPartitions.size(); column++) {
                 batchPartitions.get(column).copy(batch.size(), values.partitionValues(column), index);
             }
@@ -289,39 +292,45 @@ if (counted && (entry.flags() & RowBatch.CONFORMS) != 0) { conforming.add(entry.
                 readBatch();
             }
         }
-passed.add(conforming, NO_GAPS);
+        passed.add(conforming, NO_GAPS);
     }
 
     private void readBatch() {
         TableDefinition definition = table.definition();
         Semaphore share = Pages.newShare(resources.memory(), Use.PLAN);
-readers.forEach(batch.size(), i -> {
-Planned file = batch.get(i);
-Pages pages = new Pages(resources.memory(), Use.PLAN, file.folder, file.path, share);
-StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i, pages);
-StoredFooter footer = StoredFooter.of(file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES, stored.columns(), stored);
-if (footer == null) { requireCounted(file); return; }
-ColumnLookup.Gaps gaps = gapsOf(file, footer);
-if (!file.counted) { file.passed.addRecordCount(file.row, footer.records()); }
-List<Hazard> found = stored.addedTo(standing(gaps.hazards(), file));
-file.passed.add(file.row, gaps.with(NullCounts.addedTo(found, definition, footer, pages, file.size)));
-});
+        readers.forEach(batch.size(), i -> {
+            Planned file = batch.get(i);
+            Pages pages = new Pages(resources.memory(), Use.PLAN, file.folder, file.path, share);
+            StoredPartitions stored = new StoredPartitions(definition, batchPartitions::get, i, pages);
+            StoredFooter footer = StoredFooter.of(
+                    file.folder, file.path, file.size, StoredFooter.SMALL_SCHEMA_BYTES, stored.columns(), stored);
+            if (footer == null) {
+                requireCounted(file);
+                return;
+            }
+            ColumnLookup.Gaps gaps = gapsOf(file, footer);
+            if (!file.counted) {
+                file.passed.addRecordCount(file.row, footer.records());
+            }
+            List<Hazard> found = stored.addedTo(standing(gaps.hazards(), file));
+            file.passed.add(file.row, gaps.with(NullCounts.addedTo(found, definition, footer, pages, file.size)));
+        });
         batch.clear();
         batchPartitions.forEach(Vector::clear);
     }
 
     private ColumnLookup.Gaps gapsOf(Planned file, StoredFooter footer) {
-Judged known = lastJudged;
-if (known == null || !footer.isAlike(known.footer)) {
-FileColumn schema = FileColumn.of(footer.schema());
-requireReadable(file, schema);
-known = new Judged(footer, columns.gaps(schema, hazards.of(footer)));
-lastJudged = known;
-}
-return known.gaps;
-}
+        Judged known = lastJudged;
+        if (known == null || !footer.isAlike(known.footer)) {
+            FileColumn schema = FileColumn.of(footer.schema());
+            requireReadable(file, schema);
+            known = new Judged(footer, columns.gaps(schema, hazards.of(footer)));
+            lastJudged = known;
+        }
+        return known.gaps;
+    }
 
-/** Most files in the legacy calendar or with INT96 hold no value that is far enough out for it to matter. */
+    /** Most files in the legacy calendar or with INT96 hold no value that is far enough out for it to matter. */
     private List<Hazard> standing(List<Hazard> possible, Planned file) {
         if (possible.stream().noneMatch(Hazard::dependsOnValues)) {
             return possible;

@@ -33,7 +33,9 @@ public final class IcebergCatalog {
     private static final String TABLES = NAMESPACES + "/{namespace}/tables";
     private static final String TABLE = TABLES + "/{table}";
     private static final String OUR_TABLES = ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE);
-    
+
+    /** A third of the connections to S3. */
+    private static final int FOOTER_READERS = 64;
 
     private final Ledger ledger;
     private final Admission lanes;
@@ -47,7 +49,7 @@ public final class IcebergCatalog {
         this.lanes = lanes;
         this.cache = resources.cache();
         // Each has its own, so that no plan holds up a commit.
-this.appends = new Appends(resources, footerReaders(lanes));
+        this.appends = new Appends(resources, footerReaders(lanes));
         ScanPlanning planning = new ScanPlanning(ledger, resources, footerReaders(lanes), lanes);
         String paging = "pageToken&pageSize";
         routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config));
@@ -93,10 +95,13 @@ this.appends = new Appends(resources, footerReaders(lanes));
         endpoints.add(method + " /v1/{prefix}" + pathAndQuery.split("\\?", 2)[0]);
     }
 
-    /** A reader of footers holds less than a small write does, so their number follows the heap in the same way. */
-private static WaitingThreads footerReaders(Admission lanes) { return new WaitingThreads(Platform.system(), 2 * lanes.commits().places()); }
+    /** A reader of footers holds less than a small write does, so a small heap has no more of them. */
+    private static WaitingThreads footerReaders(Admission lanes) {
+        return new WaitingThreads(
+                Platform.system(), Math.min(FOOTER_READERS, lanes.commits().places()));
+    }
 
-private void config(Exchange exchange) {
+    private void config(Exchange exchange) {
         Map<String, String> defaults = Map.of("snapshot-loading-mode", "refs");
         // PyIceberg would otherwise look for manifests. 0.11 reads the first name, and 0.12 the second.
         Map<String, String> overrides = Map.of("rest-scan-planning-enabled", "true", "scan-planning-mode", "server");

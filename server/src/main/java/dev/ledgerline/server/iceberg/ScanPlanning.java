@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.core.runtime.WaitingThreads;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -17,6 +16,7 @@ import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Scan;
 import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.plan.Splits;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;

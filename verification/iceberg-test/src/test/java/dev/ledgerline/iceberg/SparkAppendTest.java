@@ -8,11 +8,18 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.rows.append.AppendOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.spark.Spark3Util;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.Trigger;
@@ -125,6 +132,36 @@ class SparkAppendTest extends StockSpark {
         }
 
         assertThat(same("SELECT * FROM cut")).isEqualTo(fromSpark(PLAIN));
+    }
+
+    @Test
+    void plansOpenNoFileThatWasCheckedWhenItWasWritten() throws Exception {
+        spark.sql("INSERT INTO " + create("checked", ALL_TYPES, "ok") + " " + ALL_TYPES);
+        rows.append("checked", List.of(parquet(ALL_TYPES)), AppendOptions.DEFAULTS);
+        Path misfit = parquet("SELECT 'text' AS id");
+        Path location = Path.of(client.table("checked").describe().location());
+        try (Stream<Path> files = Files.walk(location)) {
+            for (Path file :
+                    files.filter(each -> each.toString().endsWith(".parquet")).toList()) {
+                Files.copy(misfit, file, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+
+        assertThat(planned("checked"))
+                .isEqualTo(client.table("checked").describe().liveFiles());
+
+        Files.copy(misfit, location.resolve("own.parquet"));
+        DataFile unchecked = DataFile.of("own.parquet", Files.size(misfit))
+                .withPartitionValues(Map.of("ok", "true"))
+                .withStats("{\"numRecords\":1}");
+        client.table("checked").commit(Actions.of(List.of(unchecked), List.of()));
+        assertThatThrownBy(() -> planned("checked")).hasMessageContaining("own.parquet stores the column 'id'");
+    }
+
+    private static long planned(String table) throws Exception {
+        try (var tasks = Spark3Util.loadIcebergTable(spark, table).newScan().planFiles()) {
+            return StreamSupport.stream(tasks.spliterator(), false).count();
+        }
     }
 
     private static Relay relayed(String catalog) throws IOException {

@@ -9,9 +9,13 @@ import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.server.Coordinator;
 import dev.ledgerline.server.CoordinatorConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,6 +81,20 @@ abstract class StockSpark {
         spark.stop();
         client.close();
         coordinator.close();
+    }
+
+    static Path parquet(String select) throws IOException {
+        return parquet(spark.sql(select));
+    }
+
+    static Path parquet(Dataset<Row> content) throws IOException {
+        Path output = Files.createTempDirectory(folder, "batch").resolve("rows");
+        content.coalesce(1).write().parquet(output.toString());
+        try (Stream<Path> files = Files.list(output)) {
+            return files.filter(file -> file.toString().endsWith(".parquet"))
+                    .findFirst()
+                    .orElseThrow();
+        }
     }
 
     static List<String> same(String sql) {

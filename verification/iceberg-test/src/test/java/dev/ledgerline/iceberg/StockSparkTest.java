@@ -780,20 +780,6 @@ class StockSparkTest extends StockSpark {
         return parquet("SELECT " + COLUMNS + " FROM range(" + from + ", " + to + ", 1, 1)");
     }
 
-    private static Path parquet(String select) throws IOException {
-        return parquet(spark.sql(select));
-    }
-
-    private static Path parquet(Dataset<Row> content) throws IOException {
-        Path output = Files.createTempDirectory(folder, "batch").resolve("rows");
-        content.coalesce(1).write().parquet(output.toString());
-        try (Stream<Path> files = Files.list(output)) {
-            return files.filter(file -> file.toString().endsWith(".parquet"))
-                    .findFirst()
-                    .orElseThrow();
-        }
-    }
-
     private static void append(String table, Path file, String... partitionBy) {
         rows.append(table, List.of(file), AppendOptions.DEFAULTS.withPartitionBy(List.of(partitionBy)));
     }
