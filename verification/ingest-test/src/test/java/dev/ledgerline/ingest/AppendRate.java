@@ -77,6 +77,21 @@ public final class AppendRate {
         System.exit(0);
     }
 
+    private static Catalog catalog(String uri, String warehouse) {
+        Map<String, String> properties = Map.of(
+                "type",
+                uri.startsWith("jdbc") ? "jdbc" : "rest",
+                "uri",
+                uri,
+                "warehouse",
+                warehouse,
+                "io-impl",
+                LocalFiles.class.getName(),
+                "clients",
+                "1");
+        return CatalogUtil.buildIcebergCatalog("timed", properties, null);
+    }
+
     private void run(List<Writer> writers, long gapNanos) throws InterruptedException {
         List<Thread> threads = new ArrayList<>();
         for (Writer writer : writers) {
