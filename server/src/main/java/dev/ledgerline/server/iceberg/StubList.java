@@ -6,6 +6,7 @@ import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecordBuilder;
 
@@ -38,14 +39,15 @@ final class StubList {
               {"name":"existing_rows_count","type":"long","field-id":513,"default":1},
               {"name":"deleted_rows_count","type":"long","field-id":514,"default":0}]}""");
 
-    private record Stored(String location) {}
+    /** It is looked for again each minute, in case someone has removed it. */
+    private record Stored(String location, long minute) {}
 
     private StubList() {}
 
     /** Returns its location, and creates it if it is absent. */
     static String provide(TableInfo info, int specId, Cache cache) {
         String name = TableMetadata.FOLDER + "appends-" + specId + ".avro";
-        Stored stored = new Stored(info.location() + "/" + name);
+        Stored stored = new Stored(info.location() + "/" + name, TimeUnit.NANOSECONDS.toMinutes(System.nanoTime()));
         if (cache.peek(stored) == null) {
             Store folder = Stores.open(info.location());
             if (folder.size(name) < 0) {
