@@ -52,6 +52,11 @@ public interface Peers {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
+    /** How long the peer has been silent, as a share of what is too long for it. Asks nothing. */
+    default double suspicion(String address) {
+        return 0;
+    }
+
     /** Whether the peer answers, and says that it {@link Ledger#canRead}. */
     boolean isAlive(String address);
 

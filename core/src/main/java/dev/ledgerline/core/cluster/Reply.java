@@ -29,7 +29,7 @@ record Reply(
         return Pending.begin(work).recovering(LedgerlineException.class, Reply::refusing);
     }
 
-    static Reply answering(Request.Answer answer, Position position) {
+    static Reply answering(Request.Answer answer, @Nullable Position position) {
         return new Reply(answer, position, false, false, false, null, "", null);
     }
 

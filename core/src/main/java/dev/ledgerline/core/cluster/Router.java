@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
@@ -41,6 +42,7 @@ public final class Router {
     private final CurrentLeader currentLeader;
     private final Recovery recovery;
     private final Muteness muteness;
+    private final Failover failover;
     private final Succession succession;
     private final SequencerHealth health = new SequencerHealth();
 
@@ -50,15 +52,23 @@ public final class Router {
      * @param request null only asks whether the receiver is that sequencer
      * @param stated the position of the request's client
      * @param complainer the address of a sender that does not hear the receiver
+     * @param motion for a receiver that is not that sequencer
      */
     private record Forwarded(
             long term,
             long proof,
             @Nullable Request request,
             @Nullable Position stated,
-            @Nullable String complainer) {}
+            @Nullable String complainer,
+            Failover.@Nullable Motion motion) {}
 
-    public Router(TableLog table, Peers peers, StoreProof proof, CurrentLeader currentLeader, Recovery recovery) {
+    public Router(
+            TableLog table,
+            Peers peers,
+            Members members,
+            StoreProof proof,
+            CurrentLeader currentLeader,
+            Recovery recovery) {
         this.table = table;
         this.head = table.head();
         this.positions = table.positions();
@@ -68,6 +78,8 @@ public final class Router {
         this.currentLeader = currentLeader;
         this.recovery = recovery;
         this.muteness = new Muteness(table, peers);
+        this.failover = new Failover(table, peers, members, proof, health, new MotionLine());
+        head.outlastTermsWith(failover::outlast);
         this.succession = new Succession(
                 table,
                 peers,
@@ -124,7 +136,7 @@ public final class Router {
     private byte[] seal(
             Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated, @Nullable String complainer) {
         return Envelope.MESSAGE.seal(
-                new Forwarded(sequencer.term(), proof.present(sequencer.term()), request, stated, complainer));
+                new Forwarded(sequencer.term(), proof.present(sequencer.term()), request, stated, complainer, null));
     }
 
     private static Reply replyOf(String address, byte[] message) {
@@ -149,6 +161,9 @@ public final class Router {
     private Pending<Reply> serve(Forwarded forwarded) {
         if (!proof.accepts(forwarded.term(), forwarded.proof())) {
             return Pending.done(Reply.DISOWNED);
+        }
+        if (forwarded.motion() != null) {
+            return Pending.done(Reply.answering(Request.Answer.of(failover.consider(forwarded.motion())), null));
         }
         if (!head.leads(head.peek())) {
             TableState state = head.current();
@@ -200,6 +215,12 @@ public final class Router {
         succession.takeOver(seen);
     }
 
+    /** If this process leads, has the first ready member in the table's order take over. Returns whether one has. */
+    public boolean handOver() {
+        TableState state = head.peek();
+        return head.leads(state) && failover.handOver(Objects.requireNonNull(state.sequencer()));
+    }
+
     private Pending<Request.Answer> carryOut(Request request, @Nullable Leader leader) {
         if (leader == null) {
             throw new NotSequencerException();
@@ -214,7 +235,7 @@ public final class Router {
 
     /** See {@link Succession#deposeIfQuiet}. */
     public boolean deposeIfQuiet(Entry.Fence silent, long sinceNanos) {
-        return succession.deposeIfQuiet(silent, sinceNanos);
+        return failover.outlast(silent) || succession.deposeIfQuiet(silent, sinceNanos);
     }
 
     private static LedgerlineException outcomeUnknown(String cause) {
@@ -222,6 +243,27 @@ public final class Router {
                 ErrorCode.OUTCOME_UNKNOWN,
                 "The table's sequencer did not answer (" + cause + "). Repeat the request with the same "
                         + "Idempotency-Key, at any coordinator, to find out.");
+    }
+
+    private final class MotionLine implements Failover.Line {
+        @Override
+        public long call(String address, Failover.Motion motion) {
+            return replyOf(
+                            address,
+                            peers.call(address, table.name(), seal(motion)).finish())
+                    .valueOrThrow()
+                    .number();
+        }
+
+        @Override
+        public void tell(String address, Failover.Motion motion) {
+            peers.tell(address, table.name(), seal(motion));
+        }
+
+        private byte[] seal(Failover.Motion motion) {
+            long term = motion.sequencer().term();
+            return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, motion));
+        }
     }
 
     private final class Delivery {
@@ -299,7 +341,8 @@ public final class Router {
         private Pending<Request.Answer> forward(Entry.Fence sequencer, Request checked) {
             long startNanos = platform.nanoTime();
             health.trying(sequencer, startNanos);
-            if (succession.deposeSilentSuccessor(sequencer)) {
+            if ((peers.suspicion(sequencer.address()) >= 1 && failover.outlast(sequencer))
+                    || succession.deposeSilentSuccessor(sequencer)) {
                 throw new NotSequencerException();
             }
             if (health.isOf(sequencer) && !succession.isAliveAfterAll(sequencer)) {
@@ -336,7 +379,9 @@ public final class Router {
             }
             unansweredNanos = Objects.requireNonNullElse(unansweredNanos, startNanos);
             // Behind a fence, the copy that it may hold can do nothing more, and sending another is safe.
-            throw succession.depose(sequencer, startNanos) ? new NotSequencerException() : outcomeUnknown(problem);
+            throw failover.outlast(sequencer) || succession.depose(sequencer, startNanos)
+                    ? new NotSequencerException()
+                    : outcomeUnknown(problem);
         }
     }
 }

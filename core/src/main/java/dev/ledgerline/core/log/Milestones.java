@@ -8,8 +8,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects whose names tell how far a log has reached. They lie in the catalog, since nothing inside a table's folder
@@ -24,6 +26,7 @@ public final class Milestones {
 
     private final Binding binding;
     private final AtomicLong recordedSlot = new AtomicLong(-1);
+    private final AtomicReference<@Nullable String> unpruned = new AtomicReference<>();
 
     /** A confirmed slot, and the table's version and running digest after it. */
     public record Milestone(long slot, Slot.Stamp stamp, long version, long digest) {
@@ -46,8 +49,8 @@ public final class Milestones {
                 .map(Milestones::parse);
     }
 
-    /** Stores it in the place of the earlier ones. Asks the store nothing if this process has recorded as much. */
-    public void record(Milestone reached) {
+    /** Asks the store nothing if this process has recorded as much. */
+    public void add(Milestone reached) {
         Store folder = binding.milestoneFolder().orElse(null);
         // A write would make the folders of a store that has been moved away, which would be in the way of its return.
         if (folder == null || reached.slot() <= recordedSlot.get() || !binding.isKept()) {
@@ -56,6 +59,16 @@ public final class Milestones {
         String name = nameOf(reached);
         Envelope.WITNESS.create(folder, name, "");
         recordedSlot.accumulateAndGet(reached.slot(), Math::max);
+        unpruned.set(name);
+    }
+
+    /** Deletes those before the last that was added. Asks the store nothing if that has been done. */
+    public void prune() {
+        String name = unpruned.getAndSet(null);
+        if (name == null) {
+            return;
+        }
+        Store folder = binding.milestoneFolder().orElseThrow();
         List<String> earlier = folder.list("", name, LISTED).stream()
                 .filter(NAME.asMatchPredicate())
                 .toList();

@@ -4,7 +4,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.replay.History;
+import dev.ledgerline.core.replay.Replay;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,7 @@ public final class Head {
 
     private volatile long movedNanos;
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
+    private volatile Predicate<Entry.Fence> outlasts = term -> false;
 
     /** One caller's wait for a probe. */
     private static final class Probe extends Combiner.Waiter {
@@ -98,6 +102,10 @@ public final class Head {
      * proof fails, the result or failure is dropped and the work runs again, so it must tell nobody what it sees.
      */
     public <T> T ahead(Function<TableState, T> work) {
+        return ahead(work, true);
+    }
+
+    private <T> T ahead(Function<TableState, T> work, boolean triesNextTerm) {
         TableState known = peek();
         Entry.Fence term = known.sequencer();
         if (term != null && marker.isInForce(term) && !check.isStopped()) {
@@ -115,6 +123,9 @@ public final class Head {
             } finally {
                 proof.cancel();
             }
+        }
+        if (triesNextTerm && term != null && term.marked() && Trace.get(Phase.PROOF, () -> outlasts.test(term))) {
+            return ahead(work, false);
         }
         if (isOwnEndInDirectory(known)) {
             return work.apply(known);
@@ -163,6 +174,29 @@ public final class Head {
     /** Has reads ask {@code word}, which catches up with the sequencer and gives its last slot, or else -1. */
     void askSequencerWith(ToLongFunction<TableState> word) {
         sequencersWord = word;
+    }
+
+    /** Has a read that got no word ask {@code outlasts}, which may wait for the next term, whether that has begun. */
+    public void outlastTermsWith(Predicate<Entry.Fence> outlasts) {
+        this.outlasts = outlasts;
+    }
+
+    /** Catches up with the fence that has ended {@code term}, if there is one close by. That takes no listing. */
+    public void passEndOf(Entry.Fence term) {
+        Slot fence = log.terms().readFence(term.ordinal() + 1);
+        TableState known = peek();
+        if (fence == null
+                || known.stamp() == null
+                || !known.isSequencedBy(term.term())
+                || fence.number() - known.slot() > TailReader.FAR) {
+            return;
+        }
+        Replay replay = new Replay(storage, log, Transitions.trusting(storage), known);
+        log.readFrom(known.slot() + 1, fence.number(), replay::tryNext);
+        TableState fenced = replay.state();
+        if (fenced.slot() == fence.number() && fenced.upkeep().cleanup().floorSlot() <= known.slot()) {
+            offer(known, fenced);
+        }
     }
 
     /** Lets this process read a store in which it may not delete a marker. */

@@ -165,11 +165,16 @@ final class LogCheck {
 
     /** Keeps processes that never saw {@code confirmed} from serving a log that lacks it. */
     void recordMilestone(TableState confirmed) {
+        addMilestone(confirmed);
+        tryTo("delete milestones", log.milestones()::prune);
+    }
+
+    /** The same without the requests that delete the earlier ones. */
+    void addMilestone(TableState confirmed) {
         Slot.Stamp stamp = confirmed.stamp();
         if (stamp != null) {
             tryTo("record a milestone", () -> log.milestones()
-                    .record(new Milestones.Milestone(
-                            confirmed.slot(), stamp, confirmed.version(), confirmed.digest())));
+                    .add(new Milestones.Milestone(confirmed.slot(), stamp, confirmed.version(), confirmed.digest())));
         }
     }
 

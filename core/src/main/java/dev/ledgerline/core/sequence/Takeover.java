@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class Takeover {
     private final Leadership leadership;
     private final Platform platform;
     private final Lock turn;
+    private final Lock inheriting;
     private volatile long abstainUntilNanos;
 
     // Only the thread that renews uses these.
@@ -45,11 +47,32 @@ public final class Takeover {
         this.leadership = leadership;
         this.platform = storage.platform();
         this.turn = platform.newLock();
+        this.inheriting = platform.newLock();
         this.abstainUntilNanos = platform.nanoTime();
     }
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void attempt(TableState seen, String address) {
+        attempt(seen, address, head::look);
+    }
+
+    /** The same for a term's one chosen heir, who expects no rival, and so reads the log only once. */
+    public void inherit(TableState seen, String address) {
+        LockWaits.await(inheriting, "taking the table over");
+        try {
+            attempt(seen, address, () -> seen);
+        } finally {
+            inheriting.unlock();
+        }
+    }
+
+    /** Waits for an {@link #inherit} that is under way. */
+    public void awaitInheritance() {
+        LockWaits.await(inheriting, "taking the table over");
+        inheriting.unlock();
+    }
+
+    private void attempt(TableState seen, String address, Supplier<TableState> firstLook) {
         yieldToSealIn(seen);
         if (leadership.isResigning()) {
             throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
@@ -62,7 +85,7 @@ public final class Takeover {
         if (!isSettled(seen)) {
             inTurn(() -> {
                 if (!isSettled(seen)) {
-                    succeed(seen.sequencer(), address);
+                    succeed(seen.sequencer(), address, firstLook.get());
                 }
             });
         }
@@ -83,7 +106,7 @@ public final class Takeover {
             unmarked = own;
             unmarkedNanos = platform.nanoTime();
         } else if (platform.nanoTime() - unmarkedNanos >= Fences.WRITTEN_WITHIN.toNanos()) {
-            inTurn(() -> succeed(own, own.address()));
+            inTurn(() -> succeed(own, own.address(), head.look()));
         }
     }
 
@@ -160,8 +183,8 @@ public final class Takeover {
         }
     }
 
-    private void succeed(Entry.@Nullable Fence predecessor, String address) {
-        TableState seen = head.look();
+    private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen) {
+        head.check().requireRunning();
         yieldToSealIn(seen);
         seen.features().requireWritable();
         if (!Objects.equals(seen.sequencer(), predecessor)) {
@@ -186,7 +209,7 @@ public final class Takeover {
         }
         TableState fenced = fence == null ? null : head.passFence(Objects.requireNonNull(end));
         if (fence != null && fenced != null) {
-            head.check().recordMilestone(fenced);
+            head.check().addMilestone(fenced);
             leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()));
             announce();
         } else {

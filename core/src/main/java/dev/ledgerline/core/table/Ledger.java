@@ -57,6 +57,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Ledger implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+    private static final Duration HAND_OVER_IF_USED_WITHIN = Duration.ofSeconds(2);
     private static final Duration RESIGN_WITHIN = Duration.ofSeconds(5);
     private static final Duration RESTORE_BALLAST_EVERY = Duration.ofMinutes(1);
 
@@ -261,6 +262,11 @@ public final class Ledger implements AutoCloseable {
         return sizes;
     }
 
+    /** Whether all that the open tables want on the local disk has been fetched, as far as it fits. Reads nothing. */
+    public boolean isFilled() {
+        return tables.all().stream().allMatch(table -> table.maintenance().isFilled());
+    }
+
     /** False while the store does not answer this process at all, so that clients should ask another. Reads nothing. */
     public boolean canRead() {
         return !contact.isLost();
@@ -334,6 +340,9 @@ public final class Ledger implements AutoCloseable {
 
     private static void resign(OpenTable table) {
         try {
+            if (table.log().head().sinceLastMove().compareTo(HAND_OVER_IF_USED_WITHIN) < 0) {
+                table.router().handOver();
+            }
             table.log().takeover().resign();
         } catch (LedgerlineException e) {
             LOG.info("{} was not handed over: {}", table.name(), e.detail());

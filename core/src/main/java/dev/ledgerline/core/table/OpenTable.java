@@ -77,7 +77,7 @@ final class OpenTable {
         this.packer = jobs.packer();
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
-        this.router = new Router(table, peers, proof, currentLeader, recovery);
+        this.router = new Router(table, peers, members, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());

@@ -220,6 +220,10 @@ final class TableMaintenance {
         }
     }
 
+    boolean isFilled() {
+        return !table.head().peek().exists() || keeper.isFilled();
+    }
+
     TableStatus status() {
         TableState state = table.head().peek();
         return new TableStatus(

@@ -164,6 +164,11 @@ final class Network {
             }
 
             @Override
+            public double suspicion(String address) {
+                return answers(machine, coordinators.get(address), ledger -> true) ? 0 : 1;
+            }
+
+            @Override
             public boolean isAlive(String address) {
                 scheduler.await(world.faults.latency(false), "ping");
                 return answers(machine, coordinators.get(address), Ledger::canRead);

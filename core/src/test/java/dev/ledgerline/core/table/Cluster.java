@@ -167,6 +167,8 @@ final class Cluster implements AutoCloseable {
         /** The peers that answer even a short ping. */
         final Set<String> prompt = new HashSet<>();
 
+        final Set<String> suspects = new HashSet<>();
+
         private final String address;
 
         private Node(String address, boolean isFarAway) {
@@ -289,6 +291,11 @@ final class Cluster implements AutoCloseable {
                     .reduce((older, newer) -> newer)
                     .orElseThrow()
                     .ledger;
+        }
+
+        @Override
+        public double suspicion(String peer) {
+            return suspects.contains(peer) ? 1 : 0;
         }
 
         @Override

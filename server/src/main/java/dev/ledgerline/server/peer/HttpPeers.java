@@ -19,6 +19,7 @@ import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.security.Tokens;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -62,9 +63,12 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** A call that its peer does not name for this long was lost on the way, or its reply was. */
     private static final Duration LOST_AFTER = PeerRoutes.NAMED_AFTER.plusSeconds(3);
 
+    private static final long SUSPECT_CHECKS_APART_NANOS = Duration.ofMillis(20).toNanos();
+
     private final String self;
     private final @Nullable Tokens tokens;
     private final HttpClient http = new HttpClient();
+    private final FailureDetector detector = new FailureDetector(System::nanoTime);
     private final Pings pings = new Pings(http, SILENCE);
     private final Pings lastChances = new Pings(http, Pings.INTERVAL);
 
@@ -160,9 +164,11 @@ public final class HttpPeers implements Peers, AutoCloseable {
                 .tag(PeerRoutes.SLOTS)
                 .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
         try {
-            ContentResponse reply = new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES)
-                    .send()
-                    .get(patience.toNanos(), TimeUnit.NANOSECONDS);
+            CompletableFuture<ContentResponse> coming =
+                    new CompletableResponseListener(timed(address, request), PeerRoutes.MAX_MESSAGE_BYTES).send();
+            ContentResponse reply = question.isRollCall()
+                    ? coming.get(patience.toNanos(), TimeUnit.NANOSECONDS)
+                    : awaitUnlessSuspect(address, coming, patience);
             return reply.getStatus() == 200 ? reply.getContent() : new byte[0];
         } catch (ExecutionException | TimeoutException e) {
             return new byte[0];
@@ -177,7 +183,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
         Request request = authorized(address + MemberRoutes.GREETING + "?asked=" + asked + "&asker=" + asker)
                 .tag(MemberRoutes.GREETING)
                 .timeout(Members.PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-        return new CompletableResponseListener(request)
+        return new CompletableResponseListener(timed(address, heeded(address, request)))
                 .send()
                 .thenApply(reply -> reply.getStatus() == 200
                         ? Optional.of(
@@ -185,8 +191,44 @@ public final class HttpPeers implements Peers, AutoCloseable {
                         : Optional.empty());
     }
 
+    private <T> T awaitUnlessSuspect(String address, CompletableFuture<T> reply, Duration patience)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        long endNanos = System.nanoTime() + patience.toNanos();
+        while (true) {
+            try {
+                return reply.get(
+                        Math.min(SUSPECT_CHECKS_APART_NANOS, endNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (System.nanoTime() - endNanos >= 0 || suspicion(address) >= 1) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Has the wait for this request's reply count as the peer's silence. */
+    private Request timed(String address, Request request) {
+        detector.of(address).asked();
+        return request;
+    }
+
+    /** Has this request's outcome count as a sign of the peer's life or death. */
+    private Request heeded(String address, Request request) {
+        FailureDetector.Peer peer = detector.of(address);
+        return request.onResponseBegin(response -> peer.heard()).onRequestFailure((failed, cause) -> {
+            if (cause instanceof ConnectException) {
+                peer.refusedConnection();
+            }
+        });
+    }
+
+    @Override
+    public double suspicion(String address) {
+        return detector.of(address).suspicion();
+    }
+
     private Request newRequest(String address, String table, String rest) {
-        return authorized(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest)
+        return heeded(address, authorized(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest))
                 .onResponseSuccess(response -> {
                     pings.replied(address);
                     lastChances.replied(address);

@@ -108,7 +108,7 @@ public final class Readiness implements AutoCloseable {
             if (!warmPeers().isEmpty()) {
                 // The plans also bring in the tables that are in use.
                 long plans = new WarmUp(members.self().address(), requests).rehearse(warmPeers());
-                await(() -> ledger.status().stream().allMatch(table -> table.coldRows() == 0), FILL_WITHIN);
+                await(ledger::isFilled, FILL_WITHIN);
                 LOG.info("Ready after {} ms and {} plans to warm up", millisSinceStart(), plans);
                 becomeWarm();
             }

@@ -1,0 +1,201 @@
+package dev.ledgerline.core.cluster;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.members.Member;
+import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SideBySide;
+import dev.ledgerline.core.sequence.Head;
+import dev.ledgerline.core.sequence.LockWaits;
+import dev.ledgerline.core.sequence.StoreProof;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.state.TableState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes a table to its heir, the first ready member in the table's order, when two members miss the sequencer or it wants
+ * to go. Requests wait for that together, and leave the store to the heir. Where this fails, {@link Succession} decides
+ * alone. Only timing depends on it. Thread-safe.
+ */
+final class Failover {
+    private static final Logger LOG = LoggerFactory.getLogger(Failover.class);
+    private static final Duration TRIES_APART = Duration.ofSeconds(1);
+
+    /** The second member's silence may have begun a little later. */
+    private static final double SECONDING_SUSPICION = 0.6;
+
+    private static final int MOST_ASKED = 2;
+
+    /**
+     * A proposal that {@code heir} end the term of {@code sequencer}. The heir answers with its own term, and any other member
+     * only that it agrees.
+     *
+     * @param isWilling whether the sequencer has asked for it
+     */
+    record Motion(Entry.Fence sequencer, String heir, boolean isWilling) {}
+
+    /** Reaches {@link #consider} in another process. */
+    interface Line {
+        /** Throws unless it agrees. */
+        long call(String address, Motion motion);
+
+        void tell(String address, Motion motion);
+    }
+
+    private final TableLog table;
+    private final Head head;
+    private final Platform platform;
+    private final Peers peers;
+    private final Members members;
+    private final StoreProof proof;
+    private final SequencerHealth health;
+    private final Line line;
+    private final Lock moving;
+    private volatile Entry.@Nullable Fence tried;
+    private volatile long triedNanos;
+
+    Failover(TableLog table, Peers peers, Members members, StoreProof proof, SequencerHealth health, Line line) {
+        this.table = table;
+        this.head = table.head();
+        this.platform = table.storage().platform();
+        this.peers = peers;
+        this.members = members;
+        this.proof = proof;
+        this.health = health;
+        this.line = line;
+        this.moving = platform.newLock();
+    }
+
+    /** Replaces a sequencer that has fallen silent, or waits for a change that is under way. Returns whether its term has ended. */
+    boolean outlast(Entry.Fence sequencer) {
+        inTurn(() -> {
+            if (isMissed(sequencer)) {
+                try {
+                    replace(sequencer);
+                } finally {
+                    tried = sequencer;
+                    triedNanos = platform.nanoTime();
+                }
+            }
+        });
+        table.takeover().awaitInheritance();
+        return !isInOffice(sequencer);
+    }
+
+    /** Has another member take the table while this one still serves it. Returns whether one has. */
+    boolean handOver(Entry.Fence own) {
+        List<String> others = heirsOf(own);
+        String heir = firstToAnswer(others);
+        if (heir != null) {
+            Motion motion = new Motion(own, heir, true);
+            inTurn(() -> {
+                others.stream().filter(other -> !other.equals(heir)).forEach(other -> line.tell(other, motion));
+                follow(motion);
+            });
+        }
+        return !isInOffice(own);
+    }
+
+    /** The heir takes no turn here, since two members may each be asking the other. */
+    long consider(Motion motion) {
+        Entry.Fence sequencer = motion.sequencer();
+        if (!motion.isWilling() && isHeard(sequencer.address())) {
+            throw LedgerlineException.busy("The sequencer still answers this coordinator.");
+        } else if (motion.heir().equals(peers.self())) {
+            return inherit(motion);
+        } else if (motion.isWilling()) {
+            inTurn(() -> follow(motion));
+        }
+        return Request.NOTHING;
+    }
+
+    private boolean isMissed(Entry.Fence sequencer) {
+        return isInOffice(sequencer)
+                && health.hasHeard(sequencer)
+                && peers.suspicion(sequencer.address()) >= 1
+                && !(sequencer.equals(tried) && platform.nanoTime() - triedNanos < TRIES_APART.toNanos());
+    }
+
+    private boolean isHeard(String address) {
+        return peers.suspicion(address) < SECONDING_SUSPICION && peers.answersPromptly(address, table.name());
+    }
+
+    private boolean isInOffice(Entry.Fence sequencer) {
+        return head.peek().isSequencedBy(sequencer.term());
+    }
+
+    private void replace(Entry.Fence silent) {
+        List<String> heirs = heirsOf(silent);
+        String second = firstToAnswer(heirs);
+        if (second == null) {
+            return;
+        }
+        if (heirs.indexOf(second) < heirs.indexOf(peers.self())) {
+            follow(new Motion(silent, second, false));
+        } else {
+            Motion motion = new Motion(silent, peers.self(), false);
+            line.call(second, motion);
+            inherit(motion);
+        }
+    }
+
+    private List<String> heirsOf(Entry.Fence sequencer) {
+        return members.order(table.name()).stream()
+                .sorted(Comparator.comparing(member -> !member.isReady()))
+                .map(Member::address)
+                .filter(address -> !address.equals(sequencer.address()))
+                .toList();
+    }
+
+    private @Nullable String firstToAnswer(List<String> addresses) {
+        return addresses.stream()
+                .filter(address -> !address.equals(peers.self()) && peers.suspicion(address) < 1)
+                .limit(MOST_ASKED)
+                .filter(address -> peers.answersPromptly(address, table.name()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private long inherit(Motion motion) {
+        Entry.Fence last = motion.sequencer();
+        if (!motion.isWilling()) {
+            // So that the roll call does not wait for it.
+            health.leftUnanswered(last.address(), platform.nanoTime());
+        }
+        TableState known =
+                head.peek().termOrdinal() < last.ordinal() || head.peek().slot() < 0 ? head.look() : head.peek();
+        if (known.isSequencedBy(last.term())) {
+            table.takeover().inherit(known, peers.self());
+        }
+        table.takeover().awaitInheritance();
+        Entry.Fence next = head.peek().sequencer();
+        if (next == null || next.ordinal() <= last.ordinal()) {
+            throw LedgerlineException.busy("This coordinator could not take the table over.");
+        }
+        health.forgetLoss();
+        return next.term();
+    }
+
+    private void follow(Motion motion) {
+        long term = line.call(motion.heir(), motion);
+        SideBySide.run(platform, List.of(() -> proof.present(term), () -> head.passEndOf(motion.sequencer())));
+    }
+
+    private void inTurn(Runnable step) {
+        LockWaits.await(moving, "replacing the sequencer");
+        try {
+            step.run();
+        } catch (LedgerlineException | PeerUnreachableException e) {
+            LOG.debug("{} did not pass to an heir: {}", table.name(), e.getMessage());
+        } finally {
+            moving.unlock();
+        }
+    }
+}

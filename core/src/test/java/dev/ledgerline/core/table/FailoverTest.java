@@ -1,0 +1,122 @@
+package dev.ledgerline.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.members.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest {
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final List<Cluster.Node> nodes =
+            Stream.of("old", "b", "c").map(cluster::startRemote).toList();
+    private final Cluster.Node old = nodes.get(0);
+    private Cluster.Node heir;
+    private Cluster.Node third;
+
+    @BeforeEach
+    void meet() {
+        old.append(1);
+        greet();
+        List<Cluster.Node> heirs = old.ledger.members().order(TableFixture.NAME).stream()
+                .map(Member::address)
+                .flatMap(address ->
+                        nodes.stream().skip(1).filter(node -> node.self().equals(address)))
+                .toList();
+        heir = heirs.get(0);
+        third = heirs.get(1);
+        old.append(1);
+    }
+
+    @AfterEach
+    void checkAndClose() {
+        try (cluster) {
+            cluster.assertDurable();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReadAtEitherFollowerGivesTheTableToItsHeirWithoutAWait(boolean atHeir) {
+        Stream.of(heir, third).forEach(this::missOld);
+        long startNanos = cluster.clock.nanoTime();
+
+        (atHeir ? heir : third).assertCurrent();
+
+        assertThat(sequencer()).isEqualTo(heir.self());
+        assertThat(cluster.clock.nanoTime()).isEqualTo(startNanos);
+        old.append(1);
+        nodes.forEach(Cluster.Node::assertCurrent);
+    }
+
+    @Test
+    void anHeirThatIsNotReadyIsPassedOver() {
+        heir.ledger.members().setReady(false);
+        greet();
+        Stream.of(heir, third).forEach(this::missOld);
+
+        heir.append(1);
+
+        assertThat(sequencer()).isEqualTo(third.self());
+    }
+
+    @Test
+    void oneMemberAloneDoesNotReplaceASequencerThatAnotherHears() {
+        missOld(third);
+
+        third.assertCurrent();
+
+        assertThat(sequencer()).isEqualTo("old");
+    }
+
+    @Test
+    void aStoppingSequencerLeavesEveryoneInItsHeirsTerm() {
+        old.complaintLink = Cluster.Delivery::arrive;
+
+        old.ledger.resign();
+
+        assertThat(nodes)
+                .allSatisfy(node ->
+                        assertThat(node.ledger.status().get(0).sequencer()).isEqualTo(heir.self()));
+        third.append(1);
+    }
+
+    @Test
+    void itResignsIfItsHeirCannotBeCalled() {
+        old.link = delivery -> {
+            throw new PeerUnreachableException("cut off");
+        };
+
+        old.ledger.resign();
+
+        assertThat(old.table().log().head().peek().sequencer()).isNull();
+        third.append(1);
+    }
+
+    private void greet() {
+        for (int round = 0; round < 3; round++) {
+            cluster.clock.advance(Duration.ofSeconds(5));
+            nodes.forEach(node -> node.ledger.tidy());
+        }
+        nodes.forEach(node -> node.prompt.addAll(List.of("old", "b", "c")));
+    }
+
+    private void missOld(Cluster.Node node) {
+        node.prompt.remove("old");
+        node.suspects.add("old");
+        node.feedLink =
+                question -> "old".equals(node.ledger.status().get(0).sequencer()) ? new byte[0] : question.arrive();
+    }
+
+    private String sequencer() {
+        return old.table().describe(At.newest()).sequencer();
+    }
+}
