@@ -203,7 +203,7 @@ public final class FaultyStore implements Store {
         ByteBuffer bytes = ByteBuffer.wrap(MemoryStore.join(content));
         boolean won;
         try {
-            won = step(Kind.CREATE, name, () -> disk.objects.create(name, bytes) && markUnsynced(name));
+            won = step(Kind.CREATE, name, () -> disk.objects.create(name, bytes) && (remote || markUnsynced(name)));
         } catch (LateWrite late) {
             synchronized (disk) {
                 disk.lateWrites.add(() -> disk.objects.create(name, bytes));
@@ -359,7 +359,7 @@ public final class FaultyStore implements Store {
         }
     }
 
-    /** From now on it says that it is remote, so that readers ask for more at once. */
+    /** From now on it says that it is remote, and like S3 shows none of its objects before they are durable. */
     public void moveFarAway() {
         remote = true;
     }
