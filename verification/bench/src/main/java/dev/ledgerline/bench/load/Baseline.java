@@ -10,7 +10,9 @@ import dev.ledgerline.client.TableClient;
 
 /** Every run starts from the files that {@code synth} left, since that is where the right answers start. */
 public final class Baseline {
-    private static final String AUTHOR = "bench reset";
+    /** Of a commit after which the table has those files. */
+    public static final String AUTHOR = "bench reset";
+
     private static final int COMMITS_SEARCHED = 10;
 
     private Baseline() {}

@@ -40,8 +40,20 @@ public final class Job {
     /** Keeps the history, the time series and the coordinators' log in {@code output}, if there is one. */
     public static Outcome run(
             Workspace workspace, ClusterSettings settings, LoadSettings load, @Nullable Path output, PrintWriter out) {
-        try (Cluster cluster = new Cluster(workspace, settings);
-                Session session = cluster.newSession(load);
+        try (Cluster cluster = new Cluster(workspace, settings)) {
+            return run(workspace, cluster, settings, load, output, out);
+        }
+    }
+
+    /** The same on a cluster that is running, and stays so. */
+    public static Outcome run(
+            Workspace workspace,
+            Cluster cluster,
+            ClusterSettings settings,
+            LoadSettings load,
+            @Nullable Path output,
+            PrintWriter out) {
+        try (Session session = cluster.newSession(load);
                 Monitor monitor = new Monitor(cluster, workspace, session);
                 Threads timers = new Threads("job")) {
             describe(session.model().spec(), workspace, settings, out);

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class RelayedStore {
 
     private final Profile profile;
     private final Path data;
+    private final InetSocketAddress serverAddress;
     private final InetSocketAddress address = Loopback.freeAddress();
 
     /**
@@ -82,6 +84,7 @@ public final class RelayedStore {
         }
         CpuSet cores = cluster.cores().others();
         Minio server = new Minio(workspace, program, data, cores);
+        this.serverAddress = server.address();
         ProcessBuilder relay = Launcher.command(List.of(
                 "bench",
                 "relay",
@@ -97,6 +100,15 @@ public final class RelayedStore {
     /** The relay's report on the traffic since this was last called. */
     public String takeReport() {
         return Loopback.send("DELETE", address, Relay.REPORT_PATH);
+    }
+
+    <T> T withoutRelay(Supplier<T> work) {
+        Minio.connectThisProcess(serverAddress);
+        try {
+            return work.get();
+        } finally {
+            Minio.connectThisProcess(address);
+        }
     }
 
     public Profile profile() {

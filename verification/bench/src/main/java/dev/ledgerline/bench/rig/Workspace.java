@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +163,11 @@ public final class Workspace implements AutoCloseable {
 
     public Optional<RelayedStore> relayedStore() {
         return Optional.ofNullable(relayedStore);
+    }
+
+    /** For preparations: the stores that {@code work} opens lack a relay's delays. */
+    public <T> T withoutRelay(Supplier<T> work) {
+        return relayedStore == null ? work.get() : relayedStore.withoutRelay(work);
     }
 
     /** The store whose targets apply. An S3 server that is not the benchmark's own counts as distant. */

@@ -1,0 +1,2 @@
+/** Many small tables beside the main one. */
+package dev.ledgerline.bench.company;
