@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Phase;
@@ -203,6 +204,7 @@ final class Attempts {
         if (!mayPass(failure)
                 || failures == MOST_ATTEMPTS
                 || timeouts == MOST_TIMEOUTS
+                || (timedOut && !IoScheduler.awaitTurnToRetry())
                 || (isThrottled && platform.nanoTime() - deadlineNanos >= 0)) {
             throw Refusals.explain(action, location, failure);
         }

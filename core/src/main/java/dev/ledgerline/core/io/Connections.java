@@ -54,6 +54,7 @@ final class Connections {
         private final IoClass ioClass;
         private final long arrival = arrivals++;
         private final Semaphore granted = new Semaphore(0);
+        private boolean isHeld;
 
         private Place(String table, IoClass ioClass) {
             this.share = shares.computeIfAbsent(table, Share::new);
@@ -64,18 +65,40 @@ final class Connections {
         /** @param answered whether the store gave an answer */
         void release(boolean answered) {
             synchronized (Connections.this) {
-                inFlight--;
-                share.held--;
-                heldByForeground -= ioClass == IoClass.FOREGROUND ? 1 : 0;
-                if (ioClass == IoClass.LOG) {
-                    share.heldByLog--;
-                    if (answered) {
+                if (isHeld) {
+                    vacate();
+                    if (ioClass == IoClass.LOG && answered) {
                         share.unansweredSinceNanos = share.heldByLog == 0 ? null : platform.nanoTime();
                     }
+                    forget(this);
+                    grant();
                 }
-                forget(this);
+            }
+        }
+
+        /** If its table is silent, gives the place up and waits for another. Returns false if none came in time. */
+        boolean requeueIfSilent() {
+            synchronized (Connections.this) {
+                if (!isHeld || share.silentNanos(platform.nanoTime()) <= SILENCE_NANOS) {
+                    return isHeld;
+                }
+                vacate();
+                waiting.add(this);
                 grant();
             }
+            return await();
+        }
+
+        private boolean await() {
+            return granted.tryAcquire() || platform.acquire(granted, ioClass.deadline()) || (!withdraw(this) && granted.tryAcquire());
+        }
+
+        private void vacate() {
+            isHeld = false;
+            inFlight--;
+            share.held--;
+            heldByForeground -= ioClass == IoClass.FOREGROUND ? 1 : 0;
+            share.heldByLog -= ioClass == IoClass.LOG ? 1 : 0;
         }
     }
 
@@ -104,7 +127,7 @@ final class Connections {
      */
     Place take(String table, IoClass ioClass) {
         Place place = ask(table, ioClass);
-        if (!place.granted.tryAcquire() && !platform.acquire(place.granted, ioClass.deadline()) && withdraw(place)) {
+        if (!place.await()) {
             throw new NoAnswerException("too many other calls were waiting for the store");
         }
         return place;
@@ -180,6 +203,7 @@ final class Connections {
 
     private void give(Place place, long nowNanos) {
         Share share = place.share;
+        place.isHeld = true;
         inFlight++;
         share.held++;
         heldByForeground += place.ioClass == IoClass.FOREGROUND ? 1 : 0;

@@ -41,6 +41,8 @@ public final class IoScheduler {
     private static final int TWINS_PER_SECOND = 60;
     private static final Duration LONG_WAIT = Duration.ofHours(1);
 
+    private static final ThreadLocal<Connections.Place> CURRENT = new ThreadLocal<>();
+
     /** Calls that take about the same time. */
     public enum Kind {
         READ,
@@ -99,7 +101,7 @@ public final class IoScheduler {
         Connections.Place place = begin(table, ioClass);
         boolean answered = false;
         try {
-            T answer = call.get();
+            T answer = inPlace(place, call);
             answered = true;
             return answer;
         } finally {
@@ -119,6 +121,24 @@ public final class IoScheduler {
         StoreWaits.announce();
         Connections.Place place = begin(table, ioClass);
         return Trace.get(Phase.STORE, () -> new Race<>(table, ioClass, kind, bytes, call).run(place));
+    }
+
+    /**
+     * For a call whose attempt has timed out, before it makes the next. Tables that began to hang together would otherwise
+     * keep every place until their last attempts. Returns false if the call must give up.
+     */
+    public static boolean awaitTurnToRetry() {
+        Connections.Place place = CURRENT.get();
+        return place == null || place.requeueIfSilent();
+    }
+
+    private static <T> T inPlace(Connections.Place place, Supplier<T> call) {
+        CURRENT.set(place);
+        try {
+            return call.get();
+        } finally {
+            CURRENT.remove();
+        }
     }
 
     /** Counts bytes whose number was not known before their call. */
@@ -230,7 +250,7 @@ public final class IoScheduler {
             boolean answered = false;
             long startNanos = platform.nanoTime();
             try {
-                T answer = call.get();
+                T answer = inPlace(place, call);
                 answered = true;
                 answeredIn(platform.nanoTime() - startNanos);
                 outcomes.add(new Outcome<>(() -> answer, true));

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.simulation;
 
+import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.KnownBug;
@@ -30,6 +31,7 @@ class IoSchedulingTest {
     private final List<Double> waitsMillis = new ArrayList<>();
     private double linkFreeMillis;
     private long backgroundBytes;
+    private List<Integer> attemptsMillis = List.of(5000);
 
     @Test
     void hedgesCutTheTailOfReadsWithinTheBudget() {
@@ -142,8 +144,8 @@ class IoSchedulingTest {
     }
 
     @Test
-    @KnownBug("hung-tables-took-all-connections")
     void soDoDozensThatBeginToHangAtOnce() {
+        attemptsMillis = List.of(750, 1500, 3000); // Those of S3.
         tablesWhoseStoreHangsLeaveConnectionsToTheOthers(100, 2, 0);
     }
 
@@ -151,7 +153,10 @@ class IoSchedulingTest {
         for (int attempt = 0; attempt < 5; attempt++) {
             try {
                 IoClass.LOG.run(() -> io.hedged(table, Kind.READ, 0, () -> {
-                    pass(5000);
+                    Iterator<Integer> attempts = attemptsMillis.iterator();
+                    do {
+                        pass(attempts.next());
+                    } while (attempts.hasNext() && IoScheduler.awaitTurnToRetry());
                     throw new StoreException("Timed out.");
                 }));
             } catch (StoreException | NoAnswerException expected) {
