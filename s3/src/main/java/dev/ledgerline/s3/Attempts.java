@@ -1,7 +1,7 @@
 package dev.ledgerline.s3;
 
-import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;

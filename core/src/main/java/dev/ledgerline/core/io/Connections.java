@@ -90,7 +90,9 @@ final class Connections {
         }
 
         private boolean await() {
-            return granted.tryAcquire() || platform.acquire(granted, ioClass.deadline()) || (!withdraw(this) && granted.tryAcquire());
+            return granted.tryAcquire()
+                    || platform.acquire(granted, ioClass.deadline())
+                    || (!withdraw(this) && granted.tryAcquire());
         }
 
         private void vacate() {

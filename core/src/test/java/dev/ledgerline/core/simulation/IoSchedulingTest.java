@@ -1,9 +1,7 @@
 package dev.ledgerline.core.simulation;
 
-import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
@@ -12,6 +10,7 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;

@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
             PartCommands.Checkpoint.class,
             PartCommands.EveryRoute.class,
             RemovalsCommand.class,
+            CompanyCommand.class,
+            AgeCommand.class,
             RowsCommand.class,
             UpkeepCommand.class,
             GrowCommand.class,
