@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class KeyFinder {
     private static final int LARGEST_KEPT_SHARE_OF_CACHE = 16;
 
     private static final int PAGES_AT_ONCE = 1024;
+    private static final int PARTS_AT_ONCE = 32;
 
     private final Run run;
     private final BytesVector keys;
@@ -37,6 +39,12 @@ final class KeyFinder {
 
     private int locatedEnd;
 
+    /** From the first part on whose filters are not on the local disk. */
+    private List<Postponed> postponed = List.of();
+
+    /** The keys {@code [from, to)}, which lie in the range of a part. */
+    private record Postponed(int part, int from, int to) {}
+
     /** @param mayKeepFilters false if the next search is unlikely to ask them */
     KeyFinder(Run run, KeyBatch keys, Hits hits, boolean mayKeepFilters) {
         this.run = run;
@@ -46,7 +54,7 @@ final class KeyFinder {
         this.mayKeepFilters = mayKeepFilters;
     }
 
-    /** Finds the pages that may hold the keys, for {@link #readPages}. Returns how many keys lay in the run's range. */
+    /** Finds the pages that may hold the keys, as far as that takes no request. Returns how many keys lay in the run's range. */
     int locate() {
         if (run.hasManifest()) {
             run.manifest().keys().divide(keys, 0, keys.size, this::searchPart);
@@ -56,19 +64,26 @@ final class KeyFinder {
         return probes;
     }
 
-    boolean hasPages() {
-        return locatedEnd > 0;
+    boolean hasMore() {
+        return locatedEnd > 0 || !postponed.isEmpty();
     }
 
     /** Reports the hits that are left. */
-    void readPages() {
-        if (hasPages()) {
-            readPages(List.of(this));
+    void finish() {
+        if (hasMore()) {
+            finish(List.of(this));
         }
     }
 
-    /** The same for several searches, whose pages a remote store fetches together. */
-    static void readPages(List<KeyFinder> finders) {
+    /** The same for several searches, whose filters and pages a remote store fetches together. */
+    static void finish(List<KeyFinder> finders) {
+        Prefetch filters = new Prefetch();
+        for (KeyFinder finder : finders) {
+            finder.postponed.forEach(
+                    some -> filters.addFilters(finder.run, some.part, finder.keys, some.from, some.to));
+        }
+        filters.await();
+        finders.forEach(KeyFinder::searchPostponed);
         Prefetch pages = new Prefetch();
         for (KeyFinder finder : finders) {
             if (finder.run.isRemote()) {
@@ -77,6 +92,12 @@ final class KeyFinder {
         }
         pages.await();
         finders.forEach(KeyFinder::searchPages);
+    }
+
+    private void searchPostponed() {
+        List<Postponed> due = postponed;
+        postponed = List.of();
+        due.forEach(some -> searchSegments(run.part(some.part), null, some.from, some.to));
     }
 
     private RoaringBitmap pageStarts() {
@@ -101,6 +122,10 @@ final class KeyFinder {
     private void searchPart(int index, int from, int to) {
         probes += to - from;
         PartFilters kept = Part.keptFilters(run.object(index), mayKeepFilters && hashes[from] % PROBES_PER_USE == 0);
+        if (!postponed.isEmpty() || (kept == null && run.object(index).lacksFilters())) {
+            postpone(new Postponed(index, from, to));
+            return;
+        }
         if (kept == null || to - from > KeyZones.FEW_KEYS) {
             searchSegments(run.part(index), kept, from, to);
             return;
@@ -110,6 +135,14 @@ final class KeyFinder {
                 Part part = run.part(index);
                 lookUp(part, part.segments().zoneOf(keys.data, keys.starts[key], keys.lengths[key]), key);
             }
+        }
+    }
+
+    private void postpone(Postponed some) {
+        postponed = postponed.isEmpty() ? new ArrayList<>() : postponed;
+        postponed.add(some);
+        if (postponed.size() == PARTS_AT_ONCE) {
+            finish();
         }
     }
 
@@ -151,7 +184,7 @@ final class KeyFinder {
         located[locatedEnd + 1] = pageStart(part, segment, key);
         locatedEnd += 2;
         if (locatedEnd == 2 * PAGES_AT_ONCE) {
-            readPages();
+            finish();
         }
     }
 
@@ -164,7 +197,7 @@ final class KeyFinder {
         if (to - from <= (endRow - firstRow) * PROBES_PER_SEARCH) {
             return false;
         }
-        readPages();
+        finish();
         EntryCursor entries = cursor();
         int key = from;
         for (int row = firstRow; row < endRow && key < to; row++) {

@@ -27,7 +27,7 @@ public final class PathSearch {
             runs.resources().cores().forEach(Cores.Priority.BULK, targets.size(), i -> {
                 if (narrowed[i] != null) {
                     locate(runs, targets.get(i), keys, narrowed[i], (key, row) -> found.accept(i, row))
-                            .readPages();
+                            .finish();
                 }
             });
             return;
@@ -38,12 +38,12 @@ public final class PathSearch {
             if (narrowed[i] != null) {
                 KeyFinder finder =
                         locate(runs, targets.get(i), keys, narrowed[i], (key, row) -> found.accept(target, row));
-                if (finder.hasPages()) {
+                if (finder.hasMore()) {
                     finders.add(finder);
                 }
             }
         }
-        KeyFinder.readPages(finders);
+        KeyFinder.finish(finders);
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -82,6 +82,19 @@ public final class Prefetch {
         }
     }
 
+    /** What it takes to find the pages of the ascending {@code keys[from, to)} in a part. */
+    void addFilters(Run run, int number, BytesVector keys, int from, int to) {
+        needs.add(new Need(
+                run,
+                number,
+                (part, out) -> part.segments().divide(keys, from, to, (segment, first, end) -> {
+                    part.footer.sections().visit(PartSections.filter(segment), out);
+                    visitIndex(
+                            part, PartSections.pageKeys(segment, part.segments().zones()), out);
+                }),
+                (part, out) -> {}));
+    }
+
     /** The footer of a part. */
     void addPart(Run run, int number) {
         needs.add(new Need(run, number, (part, out) -> {}, (part, out) -> {}));

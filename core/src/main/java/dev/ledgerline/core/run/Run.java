@@ -183,7 +183,7 @@ public final class Run {
     public void find(KeyBatch keys, Hits hits) {
         KeyFinder finder = new KeyFinder(this, keys, hits, true);
         finder.locate();
-        finder.readPages();
+        finder.finish();
     }
 
     /**

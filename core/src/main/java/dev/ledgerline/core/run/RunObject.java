@@ -48,6 +48,12 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
         return cached != null && cached.isKept();
     }
 
+    /** Whether reading its filters may take requests. */
+    final boolean lacksFilters() {
+        CachedObject cached = cached();
+        return cached != null && !cached.isKeptOrOutlined();
+    }
+
     /** The same object, which reads every section anew and leaves the shared cache alone. */
     abstract RunObject uncached();
 

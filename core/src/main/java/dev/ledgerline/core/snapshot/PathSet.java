@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -130,7 +131,7 @@ public final class PathSet {
     }
 
     /** Takes {@code rows} to be all that {@code targets} hold of these paths. */
-    void assume(List<RunId> targets, List<Rows> rows) {
+    void assume(Set<RunId> targets, List<Rows> rows) {
         if (size > 0) {
             asked.addIds(targets);
             rows.forEach(some -> found.put(some.run(), some.rows()));

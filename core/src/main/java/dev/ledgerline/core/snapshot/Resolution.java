@@ -69,8 +69,9 @@ public final class Resolution {
 
     /** Spares the look-ups that have been done for the same change. */
     public void assume(Findings findings) {
-        adds.assume(findings.asked(), findings.adds());
-        removes.assume(findings.asked(), findings.removes());
+        Set<RunId> asked = Set.copyOf(findings.asked());
+        adds.assume(asked, findings.adds());
+        removes.assume(asked, findings.removes());
     }
 
     /** Runs two passes over many paths, at once if there is memory for both. */

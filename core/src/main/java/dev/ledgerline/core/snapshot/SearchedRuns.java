@@ -12,6 +12,7 @@ import java.util.Set;
  */
 final class SearchedRuns {
     private final Set<RunId> earlier = new HashSet<>();
+    private Set<RunId> given = Set.of();
     private List<RunRef> latest = List.of();
 
     /** Adds {@code runs}, which must never change. */
@@ -20,24 +21,30 @@ final class SearchedRuns {
         latest = runs;
     }
 
-    void addIds(List<RunId> runs) {
-        earlier.addAll(runs);
+    /** Adds {@code runs}, which must never change. They are not copied, since hundreds of commits hold theirs while they wait. */
+    void addIds(Set<RunId> runs) {
+        earlier.addAll(given);
+        given = runs;
     }
 
     boolean contains(RunId run) {
         setAside(0);
-        return earlier.contains(run);
+        return isSetAside(run);
     }
 
     /** Those of {@code runs} that have not been added. */
     List<RunRef> notAmong(List<RunRef> runs) {
         int shared = sharedStart(runs);
         List<RunRef> rest = runs.subList(shared, runs.size());
-        if (rest.isEmpty() || (shared == latest.size() && earlier.isEmpty())) {
+        if (rest.isEmpty() || (shared == latest.size() && earlier.isEmpty() && given.isEmpty())) {
             return rest;
         }
         setAside(shared);
-        return rest.stream().filter(run -> !earlier.contains(run.id())).toList();
+        return rest.stream().filter(run -> !isSetAside(run.id())).toList();
+    }
+
+    private boolean isSetAside(RunId run) {
+        return given.contains(run) || earlier.contains(run);
     }
 
     private void setAside(int from) {

@@ -169,10 +169,7 @@ public final class ScheduledStore extends ForwardingStore {
 
     private void putAgain(String name, Path source) {
         try {
-            byte[] bytes = Files.readAllBytes(source);
-            if (!inner.create(name, ByteBuffer.wrap(bytes)) && !holds(name, bytes)) {
-                throw StoreException.taken(location() + "/" + name);
-            }
+            inner.put(name, ByteBuffer.wrap(Files.readAllBytes(source)));
         } catch (IOException failure) {
             throw StoreException.failed("upload", source.toString(), failure);
         }
