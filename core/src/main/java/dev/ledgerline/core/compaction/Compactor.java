@@ -33,11 +33,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +46,9 @@ public final class Compactor {
 
     /** A merge leaves hundreds of runs at once, and every plan pays for each until it is compacted. */
     private static final int JOBS_OFFERED_AT_ONCE = 8;
+
+    /** A full checkpoint merges one window on all cores, while each of the others is indexed on one. */
+    private static final int WINDOWS_AT_ONCE = 3;
 
     private static final int MIN_UNSAVED_DEAD_ROWS = 256;
     private static final int BITMAPS_AT_ONCE = 4;
@@ -216,16 +217,18 @@ public final class Compactor {
                     .toList();
             int maxWeight = CompactionPolicy.largestRunWeight(state.files());
             List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveWeight, maxWeight);
-            IntConsumer rewrite = i -> done.add(new Replacement(
-                    windows.get(i).stream().map(LiveRun::id).toList(),
-                    isAwaited
-                            ? Relayout.ofFiles(state.slot(), merge(windows.get(i), state.slot(), Cores.Priority.BULK))
-                            : mergeFiles(windows.get(i), Cores.Priority.BULK)));
-            if (board.hasWorkers()) {
-                storage.resources().cores().forEachBlocking(windows.size(), rewrite);
-            } else {
-                IntStream.range(0, windows.size()).forEach(rewrite);
-            }
+            int atOnce = board.hasWorkers() ? windows.size() : hasRoomForSeveral() ? WINDOWS_AT_ONCE : 1;
+            storage.resources()
+                    .cores()
+                    .forEachBlocking(
+                            windows,
+                            atOnce,
+                            window -> done.add(new Replacement(
+                                    window.stream().map(LiveRun::id).toList(),
+                                    isAwaited
+                                            ? Relayout.ofFiles(
+                                                    state.slot(), merge(window, state.slot(), Cores.Priority.BULK))
+                                            : mergeFiles(window, Cores.Priority.BULK))));
         }
 
         private void records(TableState state, Predicate<RunRef> isNew) {
