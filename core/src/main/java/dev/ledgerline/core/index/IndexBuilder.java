@@ -52,20 +52,24 @@ public final class IndexBuilder {
      */
     public static ColumnIndex build(
             Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
-        return resources
-                .cores()
-                .inTurn(Effort.costly(), () -> write(run, column, true, home, memory, resources, betweenSlices));
+        return build(run, column, true, home, memory, resources, betweenSlices);
     }
 
     /**
-     * The same with leaves that hold no entries, which plans then read from the run. It takes half the time and a quarter
-     * of the space, and suits small runs, which come in hundreds and are soon compacted.
+     * Without entries in the leaves, plans read them from the run. That takes half the time to build and a quarter of the
+     * space, and suits small runs, which come in hundreds and are soon compacted.
      */
-    static ColumnIndex buildWithoutEntries(
-            Run run, FacetStreams column, Store home, Reservation memory, Resources resources, Runnable betweenSlices) {
+    static ColumnIndex build(
+            Run run,
+            FacetStreams column,
+            boolean withEntries,
+            Store home,
+            Reservation memory,
+            Resources resources,
+            Runnable betweenSlices) {
         return resources
                 .cores()
-                .inTurn(Effort.bulk(), () -> write(run, column, false, home, memory, resources, betweenSlices));
+                .inTurn(Effort.costly(), () -> write(run, column, withEntries, home, memory, resources, betweenSlices));
     }
 
     private static ColumnIndex write(

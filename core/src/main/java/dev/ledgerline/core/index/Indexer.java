@@ -8,7 +8,6 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.run.Run;
-import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,10 +91,14 @@ public final class Indexer implements AutoCloseable {
             return;
         }
         try (Reservation memory = reserve(bytes, run.rows())) {
-            Store home = indexes.homeOf(run);
-            ColumnIndex built = Indexes.areStored(run.ref())
-                    ? IndexBuilder.build(run, column, home, memory, resources, this::betweenSlices)
-                    : IndexBuilder.buildWithoutEntries(run, column, home, memory, resources, this::betweenSlices);
+            ColumnIndex built = IndexBuilder.build(
+                    run,
+                    column,
+                    Indexes.areStored(run.ref()),
+                    indexes.homeOf(run),
+                    memory,
+                    resources,
+                    this::betweenSlices);
             indexes.remember(run, column, built);
         }
     }

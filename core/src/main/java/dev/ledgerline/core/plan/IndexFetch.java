@@ -36,10 +36,10 @@ final class IndexFetch {
     }
 
     /** @param required those of the terms that every planned file passes */
-    void add(MaskedRun files, List<PlanTerm> terms, List<PlanTerm> required) {
+    void add(int runNumber, MaskedRun files, List<PlanTerm> terms, List<PlanTerm> required) {
         int before = searches.size();
         for (PlanTerm term : files.run().isRemote() ? terms : List.<PlanTerm>of()) {
-            ColumnIndex index = indexUse.find(files.run(), term.filter.streams());
+            ColumnIndex index = indexUse.find(runNumber, term.filter.streams());
             if (index != null && !index.isLocal() && !rulesOut(index, required)) {
                 add(index, term.filter.sieve());
             }

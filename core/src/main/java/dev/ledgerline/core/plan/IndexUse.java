@@ -10,10 +10,9 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,14 +28,14 @@ final class IndexUse {
     private static final int WASTEFUL_FRACTION = 16;
     private static final int WASTEFUL_ROWS = 1 << 16;
 
-    private record Key(Run run, FacetStreams column) {}
+    private record Key(int runNumber, FacetStreams column) {}
 
     private final PlanContext context;
-    private final List<Run> runs = new ArrayList<>();
+    private final List<MaskedRun> files;
     private final @Nullable Demand demand;
 
-    /** The cache may drop them while the plan goes on. */
-    private final Map<Key, ColumnIndex> opened = new ConcurrentHashMap<>();
+    /** By the number of the run. Asking the cache costs as much as searching a small run, and it may drop them meanwhile. */
+    private final Map<FacetStreams, @Nullable ColumnIndex[]> opened = new HashMap<>();
 
     private final Map<FacetStreams, Lack> lacking = new HashMap<>();
     private final Map<FacetStreams, Long> chargedRows = new ConcurrentHashMap<>();
@@ -47,50 +46,61 @@ final class IndexUse {
 
     IndexUse(PlanContext context, List<MaskedRun> files) {
         this.context = context;
-        for (MaskedRun each : files) {
-            if (Indexes.isWorthIndexing(each.run().ref())) {
-                runs.add(each.run());
-            }
-        }
-        this.demand = runs.isEmpty() ? null : context.indexes.demandOf(runs.get(0));
+        this.files = files;
+        this.demand = files.stream()
+                .map(MaskedRun::run)
+                .filter(run -> Indexes.isWorthIndexing(run.ref()))
+                .findFirst()
+                .map(context.indexes::demandOf)
+                .orElse(null);
     }
 
-    /** Looks, in one round of requests, for the indexes of which this process knows nothing. Usually there are none. */
+    /** Comes first. Looks, in one round of requests, for the indexes of which this process knows nothing. Usually there are none. */
     void open(List<PlanTerm> terms) {
-        Set<Key> unknown = new LinkedHashSet<>();
-        Set<FacetStreams> seen = new HashSet<>();
+        List<Key> unknown = new ArrayList<>();
         for (PlanTerm term : terms) {
             FacetStreams column = term.filter.streams();
-            if (seen.add(column) && (demand == null || demand.indexed().contains(column))) {
-                for (Run run : runs) {
-                    if (!context.indexes.isKnown(run, column)) {
-                        unknown.add(new Key(run, column));
-                    }
-                }
+            if (!opened.containsKey(column)
+                    && (demand == null || demand.indexed().contains(column))) {
+                opened.put(column, atHand(column, unknown));
             }
         }
-        if (!unknown.isEmpty()) {
-            List<Key> keys = List.copyOf(unknown);
-            IntConsumer open = i -> {
-                Key key = keys.get(i);
-                ColumnIndex index = context.indexes.open(key.run, key.column);
-                if (index != null) {
-                    opened.put(key, index);
-                }
-            };
-            if (runs.get(0).store() instanceof BlockCache remote) {
-                remote.fetchSideBySide(keys.size(), open);
-            } else {
-                IntStream.range(0, keys.size()).forEach(open);
-            }
+        IntConsumer open = i -> {
+            Key key = unknown.get(i);
+            Objects.requireNonNull(opened.get(key.column))[key.runNumber] =
+                    context.indexes.open(runAt(key.runNumber), key.column);
+        };
+        if (!unknown.isEmpty() && runAt(unknown.get(0).runNumber).store() instanceof BlockCache remote) {
+            remote.fetchSideBySide(unknown.size(), open);
+        } else {
+            IntStream.range(0, unknown.size()).forEach(open);
         }
     }
 
+    private @Nullable ColumnIndex[] atHand(FacetStreams column, List<Key> unknown) {
+        @Nullable ColumnIndex[] indexes = new ColumnIndex[files.size()];
+        for (int number = 0; number < indexes.length; number++) {
+            Run run = runAt(number);
+            indexes[number] = context.indexes.find(run, column);
+            if (indexes[number] == null
+                    && Indexes.isWorthIndexing(run.ref())
+                    && !context.indexes.isKnown(run, column)) {
+                unknown.add(new Key(number, column));
+            }
+        }
+        return indexes;
+    }
+
+    private Run runAt(int number) {
+        return files.get(number).run();
+    }
+
+    /** One may also have been built since the plan began. */
     @Nullable
-    ColumnIndex find(Run run, FacetStreams column) {
-        ColumnIndex index = context.indexes.find(run, column);
-        index = index != null || opened.isEmpty() ? index : opened.get(new Key(run, column));
-        return index == null || index.isDamaged() ? null : index;
+    ColumnIndex find(int runNumber, FacetStreams column) {
+        @Nullable ColumnIndex[] indexes = opened.get(column);
+        ColumnIndex index = indexes == null ? null : indexes[runNumber];
+        return index == null || index.isDamaged() ? context.indexes.find(runAt(runNumber), column) : index;
     }
 
     void reportUsed(List<PlanTerm> terms) {

@@ -211,7 +211,9 @@ final class Pruner implements AutoCloseable {
                 : List.of();
         PruneBuffers tools = context.borrowTools();
         IndexFetch fetch = new IndexFetch(context.resources.cores(), indexUse, tools.index);
-        files.forEach(run -> fetch.add(run, terms, required));
+        for (int number = 0; number < files.size(); number++) {
+            fetch.add(number, files.get(number), terms, required);
+        }
         fetch.await();
         context.returnTools(tools);
     }
@@ -245,9 +247,8 @@ final class Pruner implements AutoCloseable {
 
     private Outcome prune(Task task) {
         PruneBuffers tools = context.borrowTools();
-        SectionPruner pruner = new SectionPruner(task.section, shared, tools);
-        Found found = pruner.prune(
-                rule, range, task.runNumber, files.get(task.runNumber).dead());
+        SectionPruner pruner = new SectionPruner(task.runNumber, task.section, shared, tools);
+        Found found = pruner.prune(rule, range, files.get(task.runNumber).dead());
         rowsExamined.addAndGet(pruner.rowsExamined());
         context.returnTools(tools);
         return new Outcome(found, pruner.isTooLarge());

@@ -34,6 +34,7 @@ final class SectionPruner {
             SearchRoom room,
             Runnable betweenSlices) {}
 
+    private final int runNumber;
     private final Section section;
     private final Plan plan;
     private final PruneBuffers tools;
@@ -45,7 +46,8 @@ final class SectionPruner {
     private boolean tooLarge;
     private long rowsExamined;
 
-    SectionPruner(Section section, Plan plan, PruneBuffers tools) {
+    SectionPruner(int runNumber, Section section, Plan plan, PruneBuffers tools) {
+        this.runNumber = runNumber;
         this.section = section;
         this.plan = plan;
         this.tools = tools;
@@ -53,7 +55,7 @@ final class SectionPruner {
 
     /** The live files that {@code rule} keeps. Null if that needs more reading than is allowed now, or {@link #isTooLarge}. */
     @Nullable
-    Found prune(Rule rule, KeyRange range, int runNumber, RowMask dead) {
+    Found prune(Rule rule, KeyRange range, RowMask dead) {
         Run run = section.run();
         firstRow = Math.max(section.firstRow(), range.firstRow(run));
         endRow = firstRow < section.endRow() ? Math.min(section.endRow(), range.endRow(run)) : firstRow;
@@ -204,7 +206,7 @@ final class SectionPruner {
     }
 
     private @Nullable ColumnIndex indexOf(PlanTerm term) {
-        ColumnIndex index = plan.indexUse.find(section.run(), term.filter.streams());
+        ColumnIndex index = plan.indexUse.find(runNumber, term.filter.streams());
         return index != null && !index.isDamaged() && index.canAnswer(term.filter.sieve()) ? index : null;
     }
 
@@ -248,7 +250,7 @@ final class SectionPruner {
     /** Whether the run could have this index, and does not. If other plans are waiting for it, the attempt is void. */
     boolean lacksIndex(FacetStreams streams) {
         Run run = section.run();
-        boolean lacks = Section.whole(run).isWorthIndexing() && plan.indexUse.find(run, streams) == null;
+        boolean lacks = Section.whole(run).isWorthIndexing() && plan.indexUse.find(runNumber, streams) == null;
         postponed = postponed || (lacks && plan.indexUse.givesWayToBuilders(section, streams));
         return lacks;
     }
