@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "peers/compare",
-        subcommands = RowsComparison.class,
+        subcommands = {RowsComparison.class, ReadsComparison.class},
         mixinStandardHelpOptions = true,
         sortOptions = false,
         usageHelpWidth = 120,

@@ -145,11 +145,10 @@ final class RowsComparison implements Callable<Integer> {
 
     private void measurePeers(Workspace workspace, @Nullable Path localCopy, BiConsumer<String, RowsEngine> measure)
             throws IOException {
-        try (RowsEngine.Remote spark =
-                start(workspace, StepProcess.java(SparkRows.class, 12 << 10, workspace, location(workspace)))) {
-            // The first makes a checkpoint.
-            spark.query("ALTER TABLE shipments SET TBLPROPERTIES (delta.checkpointInterval = 1)");
-            spark.query("ALTER TABLE shipments UNSET TBLPROPERTIES (delta.checkpointInterval)");
+        try (RowsEngine.Remote spark = start(
+                workspace,
+                StepProcess.java(SparkRows.class, 12 << 10, workspace, location(workspace), "" + PEER_THREADS))) {
+            checkpointDelta(spark);
             if (localCopy == null) {
                 measure.accept("Delta on Spark", spark);
                 measureDeltaRs(workspace, engine -> measure.accept("delta-rs", engine));
@@ -162,6 +161,11 @@ final class RowsComparison implements Callable<Integer> {
             spark.query(CLUSTER);
             measureDeltaRs(workspace, engine -> measure.accept("delta-rs, clustered", engine));
         }
+    }
+
+    static void checkpointDelta(RowsEngine spark) {
+        spark.query("ALTER TABLE shipments SET TBLPROPERTIES (delta.checkpointInterval = 1)");
+        spark.query("ALTER TABLE shipments UNSET TBLPROPERTIES (delta.checkpointInterval)");
     }
 
     /** The comparison goes on if it fails. */
@@ -225,7 +229,7 @@ final class RowsComparison implements Callable<Integer> {
                 .sum();
     }
 
-    private static RowsEngine engineOf(Rows rows) {
+    static RowsEngine engineOf(Rows rows) {
         return new RowsEngine() {
             @Override
             public String query(String sql) {
@@ -245,13 +249,13 @@ final class RowsComparison implements Callable<Integer> {
         };
     }
 
-    private static void require(String name, Object expected, Object given) {
+    static void require(String name, Object expected, Object given) {
         if (!expected.equals(given)) {
             throw new IllegalStateException(name + " answered " + given + " in place of " + expected + ".");
         }
     }
 
-    private static String location(Workspace workspace) {
+    static String location(Workspace workspace) {
         return workspace.store() + "/" + Workspace.TABLE;
     }
 

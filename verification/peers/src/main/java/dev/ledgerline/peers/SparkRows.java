@@ -16,9 +16,9 @@ public final class SparkRows {
 
     private SparkRows() {}
 
-    /** Takes the table's location. */
+    /** Takes the table's location, the number of tasks, and optionally the coordinators of the catalog {@code ledger}. */
     public static void main(String[] arguments) throws IOException {
-        int tasks = RowsComparison.PEER_THREADS;
+        int tasks = Integer.parseInt(arguments[1]);
         SparkSession spark = SparkTable.session(Path.of(System.getProperty("java.io.tmpdir")))
                 .master("local[" + tasks + "]")
                 .config("spark.sql.shuffle.partitions", tasks)
@@ -29,6 +29,10 @@ public final class SparkRows {
                         "spark.hadoop.fs.s3a.aws.credentials.provider",
                         "software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider")
                 .getOrCreate();
+        if (arguments.length > 2) {
+            spark.conf().set("spark.sql.catalog.ledger", "dev.ledgerline.spark.LedgerlineCatalog");
+            spark.conf().set("spark.sql.catalog.ledger.coordinator", arguments[2]);
+        }
         spark.sql("CREATE TABLE shipments USING delta LOCATION '" + arguments[0].replace("s3://", "s3a://") + "'");
         BufferedReader requests = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = requests.readLine(); line != null; line = requests.readLine()) {
