@@ -7,7 +7,9 @@ import dev.ledgerline.api.SplitPlan;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +42,24 @@ record FileSelection(
         PlanRequest request = PlanRequest.where(Read.both(where, keys)).at(At.version(table.version()));
         int filesPerTask = options.getInt("filesPerTask", MOST_FILES_PER_TASK);
         SplitPlan plan = table.client().splits(request, filesPerTask);
-        long tasks =
-                (long) TASKS_PER_CORE * SparkSession.active().sparkContext().defaultParallelism();
-        if (!options.containsKey("filesPerTask") && plan.splits().size() < Math.min(tasks, plan.files())) {
-            plan = table.client().splits(request, (int) ((plan.files() + tasks - 1) / tasks));
+        FileSelection files = new FileSelection(table, where, keys, plan.files(), plan.splits(), FileGroups.ALL);
+        return options.containsKey("filesPerTask")
+                ? files
+                : files.inAtLeast((long) TASKS_PER_CORE
+                        * SparkSession.active().sparkContext().defaultParallelism());
+    }
+
+    /** The same files in about that many slices, unless they have more. */
+    FileSelection inAtLeast(long slices) {
+        if (splits.size() >= Math.min(slices, files)) {
+            return this;
         }
-        return new FileSelection(table, where, keys, plan.files(), plan.splits(), FileGroups.ALL);
+        SplitPlan finer = table.client().splits(request(), (int) ((files + slices - 1) / slices));
+        return new FileSelection(table, where, keys, files, finer.splits(), groups);
+    }
+
+    PlanRequest request() {
+        return PlanRequest.where(Read.both(where, keys)).at(At.version(table.version()));
     }
 
     FileSelection narrowedTo(IntStream someGroups) {
@@ -61,15 +75,12 @@ record FileSelection(
                 .toList();
     }
 
-    /** Streams the plan to add up its sizes. */
-    long sizeInBytes() {
-        long bytes = 0;
-        try (Plan plan =
-                table.client().plan(PlanRequest.where(Read.both(where, keys)).at(At.version(table.version())))) {
-            for (DataFile file : plan) {
-                bytes += file.size();
-            }
+    /** Streams the plan through the driver, and keeps some of it. */
+    List<DataFile> list(Predicate<DataFile> isKept) {
+        try (Plan plan = table.client().plan(request())) {
+            return StreamSupport.stream(plan.spliterator(), false)
+                    .filter(isKept)
+                    .toList();
         }
-        return bytes;
     }
 }

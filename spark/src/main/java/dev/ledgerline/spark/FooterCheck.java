@@ -15,38 +15,49 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
 
 /** Spark believes any footer's bounds, and reads some wrong types without a word, such as an integer as a byte. */
 final class FooterCheck {
-    private FooterCheck() {}
+    private final String tableFolder;
+    private final StructType stored;
+    private final List<Field> columns;
+    private final Configuration hadoop;
+    private final Map<String, Store> folders = new HashMap<>();
+    private @Nullable StoredFooter lastGood;
+    private boolean hasDoubtfulTimes;
+
+    /** For one task, which reads the columns {@code stored}. */
+    FooterCheck(String tableFolder, StructType stored, Configuration hadoop) {
+        this.tableFolder = tableFolder;
+        this.stored = stored;
+        this.columns = Schemas.fields(stored);
+        this.hadoop = hadoop;
+    }
 
     /**
      * Refuses a file that stores one of the columns as another type, or has a time that Spark would change. Returns
-     * whether all footers' bounds can be used.
+     * whether its footer's bounds can be used.
      */
-    static boolean requireReadable(String tableFolder, List<DataFile> files, StructType stored, Configuration hadoop) {
-        List<Field> columns = Schemas.fields(stored);
+    boolean requireReadable(FilePart part) {
         if (columns.isEmpty()) {
             return true;
         }
-        Map<String, Store> folders = new HashMap<>();
-        boolean reliable = true;
-        StoredFooter lastGood = null;
-        boolean hasDoubtfulTimes = false;
-        for (DataFile file : files) {
-            Store folder = folders.computeIfAbsent(Objects.requireNonNullElse(file.root(), tableFolder), Stores::open);
-            StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
-            reliable &= footer != null && footer.origin().hasReliableStatistics();
-            if (footer != null && (lastGood == null || !footer.isAlike(lastGood))) {
-                footer.columns().ifPresent(schema -> requireTypes(file.location(tableFolder), schema, columns));
-                hasDoubtfulTimes = hasDoubtfulTimes(footer, columns);
-                lastGood = footer;
-            }
-            if (footer != null && hasDoubtfulTimes) {
-                TimeCheck.requireExact(file.location(tableFolder), footer.origin(), stored, hadoop);
-            }
+        DataFile file = part.file();
+        Store folder = folders.computeIfAbsent(Objects.requireNonNullElse(file.root(), tableFolder), Stores::open);
+        StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
+        if (footer == null) {
+            return false;
         }
-        return reliable;
+        if (lastGood == null || !footer.isAlike(lastGood)) {
+            footer.columns().ifPresent(schema -> requireTypes(file.location(tableFolder), schema, columns));
+            hasDoubtfulTimes = hasDoubtfulTimes(footer, columns);
+            lastGood = footer;
+        }
+        if (hasDoubtfulTimes) {
+            TimeCheck.requireExact(file.location(tableFolder), part, footer.origin(), stored, hadoop);
+        }
+        return footer.origin().hasReliableStatistics();
     }
 
     private static boolean hasDoubtfulTimes(StoredFooter footer, List<Field> columns) {

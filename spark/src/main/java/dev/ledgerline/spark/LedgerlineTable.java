@@ -197,6 +197,7 @@ final class LedgerlineTable
     public Set<TableCapability> capabilities() {
         return Set.of(
                 TableCapability.BATCH_READ,
+                TableCapability.MICRO_BATCH_READ,
                 TableCapability.BATCH_WRITE,
                 TableCapability.STREAMING_WRITE,
                 TableCapability.TRUNCATE,
@@ -215,11 +216,7 @@ final class LedgerlineTable
      */
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-        if (isTarget()) {
-            Options.requireForWrite(options);
-        } else {
-            Options.requireForRead(options);
-        }
+
         if (isTarget() && !isMoved && insertOnlyMerge == null) {
             insertOnlyMerge = RunningStatement.find()
                     .map(statement -> new InsertOnlyMerge(statement, this))

@@ -35,7 +35,15 @@ final class Options {
                 Stream.of(OF_SCANS, OF_SCHEMAS, List.of(version, timestamp)),
                 "read",
                 "It has " + version + ", " + timestamp + " and filesPerTask. A read gives all rows of one version;"
-                        + " 'ledgerline changes' lists the files that later ones added and removed.");
+                        + " readStream follows later ones.");
+    }
+
+    static void requireForStreamingRead(CaseInsensitiveStringMap options) {
+        require(
+                options,
+                Stream.of(StreamOptions.NAMES, OF_SCHEMAS),
+                "readStream",
+                "It has " + String.join(", ", StreamOptions.NAMES) + ".");
     }
 
     /** Also for the scan of a statement's target, to which Spark gives the same options. */

@@ -3,9 +3,11 @@ package dev.ledgerline.spark;
 import dev.ledgerline.client.DataFile;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedAttribute;
 import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -20,6 +22,7 @@ import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tests a file's own partition values as Spark would test its rows. A file is removed unread only if it passes, whatever
@@ -42,6 +45,21 @@ record PartitionFilter(Expression condition, StructType columns) implements Seri
                 .reduce(Literal.TrueLiteral(), And::new);
         return new PartitionFilter(
                 all.transformUp(Trees.each(Expression.class, part -> bound(part, columns))), columns);
+    }
+
+    /** @param tests refer to partition columns alone, none of them a CHAR */
+    static PartitionFilter of(List<Expression> tests, Layout layout) {
+        Expression all = tests.stream().reduce(Literal.TrueLiteral(), And::new);
+        StructType columns = Schemas.select(
+                layout.schema(),
+                Trees.list(all.references().toSeq()).stream()
+                        .map(Attribute::name)
+                        .toList());
+        return new PartitionFilter(
+                all.transformUp(Trees.each(
+                        Attribute.class,
+                        column -> new BoundReference(columns.fieldIndex(column.name()), column.dataType(), true))),
+                columns);
     }
 
     private static Expression bound(Expression part, StructType columns) {
@@ -76,8 +94,12 @@ record PartitionFilter(Expression condition, StructType columns) implements Seri
     }
 
     boolean holdsFor(DataFile file) {
+        return holdsIn(file.partitionValues());
+    }
+
+    boolean holdsIn(Map<String, @Nullable String> partition) {
         Object[] values = Stream.of(columns.fields())
-                .map(column -> PartitionText.parse(file.partitionValues().get(column.name()), column.dataType()))
+                .map(column -> PartitionText.parse(partition.get(column.name()), column.dataType()))
                 .toArray();
         return Boolean.TRUE.equals(condition.eval(new GenericInternalRow(values)));
     }

@@ -1,11 +1,15 @@
 package dev.ledgerline.spark;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InSet;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.connector.expressions.aggregate.Aggregation;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.SupportsPushDownAggregates;
+import org.apache.spark.sql.connector.read.SupportsPushDownLimit;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.execution.datasources.DataSourceStrategy$;
 import org.apache.spark.sql.internal.connector.SupportsPushDownCatalystFilters;
@@ -21,15 +25,24 @@ import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.OptionConverters;
 
-/** Collects the filters and columns that Spark pushes down. */
-final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPushDownRequiredColumns {
+/** Collects the filters, columns, aggregation and limit that Spark pushes down. */
+final class PlanBuilder
+        implements SupportsPushDownCatalystFilters,
+                SupportsPushDownRequiredColumns,
+                SupportsPushDownAggregates,
+                SupportsPushDownLimit {
+    private static final int FEW_ROWS = 2000;
+
     private final LedgerlineTable table;
     private final CaseInsensitiveStringMap options;
     private final Conditions conditions;
     private final @Nullable Rewrite rewrite;
     private Filter[] filters = {};
     private Filter[] inWholeMilliseconds = {};
-    private StructType columns;
+    private PartitionFilter partitions = PartitionFilter.ALL;
+    private boolean needsFewRows;
+    private @Nullable StructType required;
+    private @Nullable SummaryScan summary;
 
     /** With a {@code rewrite}, filters choose files, and every row of those files is read. */
     PlanBuilder(LedgerlineTable table, CaseInsensitiveStringMap options, @Nullable Rewrite rewrite) {
@@ -37,19 +50,49 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
         this.options = options;
         this.conditions = new Conditions(table.layoutInPlans());
         this.rewrite = rewrite;
-        this.columns = table.layout().schema();
     }
 
     /**
-     * Returns them all, since a plan rules out files and Spark must still test rows. They are translated here, since
-     * Spark would do that under the session's settings.
+     * Returns those that Spark must still test on rows: all, unless they only compare partition values. Only then does
+     * it offer an aggregation or a limit. They are translated here, since Spark would do that under the session's settings.
      */
     @Override
     public Seq<Expression> pushFilters(Seq<Expression> tests) {
         filters = translate(Trees.list(tests).stream());
         inWholeMilliseconds = translate(
                 Trees.list(tests).stream().filter(test -> !test.exists(PlanBuilder::isFinerThanMilliseconds)));
-        return tests;
+        if (!isPlainRead()
+                || filters.length < tests.size()
+                || !Stream.of(filters).allMatch(this::comparesPartitionValues)) {
+            return tests;
+        }
+        partitions = PartitionFilter.of(Trees.list(tests), table.layout());
+        return Trees.seq(List.of());
+    }
+
+    private boolean isPlainRead() {
+        return rewrite == null && !table.isTarget();
+    }
+
+    private boolean comparesPartitionValues(Filter filter) {
+        return conditions.toSql(new Filter[] {filter}) != null
+                && Stream.of(filter.v2references()).allMatch(conditions::isPartitionColumn);
+    }
+
+    @Override
+    public boolean pushAggregation(Aggregation aggregation) {
+        summary = Aggregates.of(aggregation, table.layout())
+                .filter(aggregates -> isPlainRead())
+                .flatMap(aggregates -> SummaryScan.of(plan(), aggregates, pushed()))
+                .orElse(null);
+        return summary != null;
+    }
+
+    /** Spark still applies it. */
+    @Override
+    public boolean pushLimit(int limit) {
+        needsFewRows = limit <= FEW_ROWS;
+        return needsFewRows;
     }
 
     private static Filter[] translate(Stream<Expression> tests) {
@@ -79,27 +122,45 @@ final class PlanBuilder implements SupportsPushDownCatalystFilters, SupportsPush
 
     @Override
     public void pruneColumns(StructType required) {
-        columns = required;
+        this.required = required;
     }
 
     @Override
     public Scan build() {
-        FileSelection files = FileSelection.plan(table.ref(), conditions.toSql(filters), table.keys(), options);
-        Provenance.watch(files, columns);
-        if (rewrite != null) {
-            return rewrite.scanOf(files, new ReadColumns(table.layout(), columns));
+        PlanScan scan = summary;
+        if (scan == null) {
+            // Spark prunes the columns of every other batch scan, and says in no other way that a scan is a stream's.
+            if (required == null) {
+                return new StreamScan(table, options);
+            }
+            ReadColumns columns = new ReadColumns(table.layout(), required);
+            scan = rewrite != null ? rewrite.scanOf(plan(), columns) : new PlanScan(plan(), columns, pushed());
         }
-        return new PlanScan(files, new ReadColumns(table.layout(), columns), rowGroupFilters());
+        Provenance.watch(scan.files(), scan.columnsUsed());
+        return scan;
     }
 
-    private Filter[] rowGroupFilters() {
+    private FileSelection plan() {
+        if (table.isTarget()) {
+            Options.requireForWrite(options);
+        } else {
+            Options.requireForRead(options);
+        }
+        return FileSelection.plan(table.ref(), conditions.toSql(filters), table.keys(), options);
+    }
+
+    private Pushed pushed() {
+        return new Pushed(rowGroupFilters(), partitions, needsFewRows, options.containsKey("filesPerTask"));
+    }
+
+    private List<Filter> rowGroupFilters() {
         if (table.layout().hasColumnMapping()) {
-            return new Filter[0];
+            return List.of();
         }
         return Stream.of(inWholeMilliseconds)
                 .filter(filter -> !conditions.testsPaddedColumn(filter))
                 .filter(filter -> Stream.of(filter.v2references()).allMatch(this::skipsRowGroupsSafely))
-                .toArray(Filter[]::new);
+                .toList();
     }
 
     /**

@@ -1,8 +1,11 @@
 package dev.ledgerline.spark;
 
-import java.util.Arrays;
+import dev.ledgerline.client.DataFile;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.read.Batch;
@@ -10,26 +13,26 @@ import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.Statistics;
 import org.apache.spark.sql.connector.read.SupportsReportStatistics;
-import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows of a plan, with one task for each slice. */
+/** Reads the rows of a plan. */
 class PlanScan implements SupportsReportStatistics, Batch {
-    /** Above this, a table is too large to broadcast anyway, which is all that its size decides. */
-    private static final int MOST_FILES_TO_MEASURE = 10_000;
+    /** The driver lists no larger plan. It is too large to broadcast anyway, which is all that its size decides. */
+    private static final int MOST_FILES_TO_LIST = 10_000;
 
-    private record Size(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
+    record Size(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
 
     private final ReadColumns columns;
-    private final Filter[] rowGroupFilters;
+    private final Pushed pushed;
     private volatile FileSelection files;
-    private @Nullable Size size;
+    private @Nullable List<DataFile> listed;
+    private @Nullable List<TaskInput> tasks;
 
-    PlanScan(FileSelection files, ReadColumns columns, Filter[] rowGroupFilters) {
+    PlanScan(FileSelection files, ReadColumns columns, Pushed pushed) {
         this.files = files;
         this.columns = columns;
-        this.rowGroupFilters = rowGroupFilters;
+        this.pushed = pushed;
     }
 
     final FileSelection files() {
@@ -38,6 +41,14 @@ class PlanScan implements SupportsReportStatistics, Batch {
 
     final synchronized void narrowTo(IntStream groups) {
         files = files.narrowedTo(groups);
+        tasks = null;
+    }
+
+    /** Those that its rows are made from, or chosen by. */
+    final Set<String> columnsUsed() {
+        return Stream.of(columns.all(), pushed.partitions().columns())
+                .flatMap(some -> Stream.of(some.fieldNames()))
+                .collect(Collectors.toSet());
     }
 
     @Override
@@ -52,12 +63,12 @@ class PlanScan implements SupportsReportStatistics, Batch {
     }
 
     @Override
-    public synchronized Statistics estimateStatistics() {
-        if (size == null) {
-            boolean few = files.files() <= MOST_FILES_TO_MEASURE;
-            size = new Size(few ? OptionalLong.of(files.sizeInBytes()) : OptionalLong.empty(), OptionalLong.empty());
+    public Statistics estimateStatistics() {
+        if (files.files() > MOST_FILES_TO_LIST) {
+            return new Size(OptionalLong.empty(), OptionalLong.empty());
         }
-        return size;
+        return new Size(
+                OptionalLong.of(listed().stream().mapToLong(DataFile::size).sum()), OptionalLong.empty());
     }
 
     @Override
@@ -66,13 +77,35 @@ class PlanScan implements SupportsReportStatistics, Batch {
     }
 
     @Override
-    public InputPartition[] planInputPartitions() {
-        return files.slices().toArray(InputPartition[]::new);
+    public synchronized InputPartition[] planInputPartitions() {
+        if (tasks == null) {
+            tasks = divide();
+        }
+        return tasks.toArray(InputPartition[]::new);
+    }
+
+    List<TaskInput> divide() {
+        if (pushed.hasFixedTasks() || files.files() == 0) {
+            return SlicedFiles.each(files, Long.MAX_VALUE);
+        } else if (pushed.needsFewRows()) {
+            // One task opens files until Spark has enough. Each further task would open one in vain.
+            return List.of(new SlicedFiles(files.slices(), Long.MAX_VALUE));
+        }
+        return files.files() <= MOST_FILES_TO_LIST
+                ? ListedFiles.divide(files.table(), listed())
+                : SlicedFiles.divide(files);
+    }
+
+    private synchronized List<DataFile> listed() {
+        if (listed == null) {
+            listed = files.list(file -> true);
+        }
+        return listed;
     }
 
     @Override
     public PartitionReaderFactory createReaderFactory() {
-        PartitionReaderFactory stored = SliceReaders.of(columns, rowGroupFilters, rewritesFiles());
+        PartitionReaderFactory stored = SliceReaders.of(columns, pushed, rewritesFiles());
         boolean pads = rewritesFiles() && Stream.of(columns.all().fieldNames()).anyMatch(columns.layout()::isPadded);
         return pads ? new PaddedRows(stored, columns) : stored;
     }
@@ -90,7 +123,8 @@ class PlanScan implements SupportsReportStatistics, Batch {
                         && !scan.rewritesFiles()
                         && files.equals(scan.files)
                         && columns.equals(scan.columns)
-                        && Arrays.equals(rowGroupFilters, scan.rowGroupFilters));
+                        && pushed.equals(scan.pushed)
+                        && readSchema().equals(scan.readSchema()));
     }
 
     @Override

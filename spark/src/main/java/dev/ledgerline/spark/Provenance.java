@@ -43,7 +43,6 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
-import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.RDDInfo;
 import scala.Option;
 
@@ -88,7 +87,7 @@ final class Provenance extends SparkListener {
     private Provenance() {}
 
     /** Comes before any scan of the table. One that is planned outside an execution will end unannounced. */
-    static void watch(FileSelection files, StructType columns) {
+    static void watch(FileSelection files, Set<String> columns) {
         TableRef table = files.table();
         TableMemory memory = memory(table);
         if (table.isTimeTravel()) {
@@ -103,7 +102,7 @@ final class Provenance extends SparkListener {
                 SparkSession.active().sparkContext().newRddId());
         if (RunningStatement.isNoneOrABatch()) {
             for (Source.Way way : Source.Way.values()) {
-                memory.add(Look.unannounced(way, table.version(), files.where(), Set.of(columns.fieldNames())));
+                memory.add(Look.unannounced(way, table.version(), files.where(), columns));
             }
         }
     }
@@ -223,8 +222,8 @@ final class Provenance extends SparkListener {
                     && rdd.getNumPartitions() > 0
                     && rdd.partitions()[0] instanceof DataSourceRDDPartition task
                     && task.inputPartitions().nonEmpty()
-                    && task.inputPartitions().head() instanceof Slice slice) {
-                sources.add(slice.table());
+                    && task.inputPartitions().head() instanceof TaskInput input) {
+                sources.add(input.table());
             }
             if (rdd instanceof ParallelCollectionRDD) {
                 sources.add(new Source.Untraced(Source.Way.DRIVER, frameMadeAt));

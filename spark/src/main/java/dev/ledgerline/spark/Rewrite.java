@@ -13,7 +13,6 @@ import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
-import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.read.SupportsRuntimeV2Filtering;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
@@ -22,7 +21,6 @@ import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.execution.QueryExecution;
-import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +125,7 @@ final class Rewrite implements RowLevelOperation {
         return plan;
     }
 
-    Scan scanOf(FileSelection files, ReadColumns columns) {
+    PlanScan scanOf(FileSelection files, ReadColumns columns) {
         PlanScan whole = new WholeFiles(
                 files, columns, narrows && fixedPlan.get() == null ? groupColumn : new NamedReference[0]);
         scan = whole;
@@ -166,7 +164,7 @@ final class Rewrite implements RowLevelOperation {
         private final NamedReference[] groupColumn;
 
         WholeFiles(FileSelection files, ReadColumns columns, NamedReference[] groupColumn) {
-            super(files, columns, new Filter[0]);
+            super(files, columns, Pushed.NOTHING);
             this.groupColumn = groupColumn;
         }
 

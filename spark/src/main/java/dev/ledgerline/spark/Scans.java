@@ -52,9 +52,7 @@ final class Scans {
         List<PlanScan> scans = of(query, table);
         Set<String> columns = scans.isEmpty() || Provenance.readsRdds(query)
                 ? null
-                : scans.stream()
-                        .flatMap(scan -> Stream.of(scan.readSchema().fieldNames()))
-                        .collect(Collectors.toSet());
+                : scans.stream().flatMap(scan -> scan.columnsUsed().stream()).collect(Collectors.toSet());
         Look.Gave gave = isCollected && !Provenance.readsRdds(query) ? Look.Gave.RESULT : Look.Gave.UNKNOWN;
         if (isCollected && steps.stream().allMatch(Scans::keepsEveryRow)) {
             gave = Look.Gave.TABLE;

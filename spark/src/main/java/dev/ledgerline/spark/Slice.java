@@ -4,17 +4,17 @@ import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
+import java.io.Serializable;
 import java.util.List;
-import org.apache.spark.sql.connector.read.InputPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One task's share of a plan. It names the same files whenever, and at whichever coordinator, it is fetched. */
+/** A range of a plan. It names the same files whenever, and at whichever coordinator, it is fetched. */
 record Slice(
         TableRef table,
         @Nullable String where,
         @Nullable String from,
         @Nullable String to,
-        FileGroups groups) implements InputPartition {
+        FileGroups groups) implements Serializable {
 
     /** Fetches all at once, so that the coordinator does not wait while rows are processed. */
     List<DataFile> fetch() {

@@ -1,7 +1,6 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
-import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.spark.broadcast.Broadcast;
@@ -23,7 +22,7 @@ import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On an executor, fetches a slice's files and hands them to Spark's own Parquet reader.
+ * On an executor, hands a task's files, one after another, to Spark's own Parquet reader.
  *
  * @param unfiltered skips no row groups, for files whose footers may be wrong
  * @param stored the columns that are read from the files, under their physical names
@@ -34,13 +33,13 @@ record SliceReaders(
         StructType stored,
         StructType constants,
         FileColumns hidden,
+        PartitionFilter partitions,
         Broadcast<SerializableConfiguration> hadoop,
         @Nullable UnknownColumns unknown)
         implements PartitionReaderFactory {
-    /** Covers every row group, whatever size was committed. */
-    private static final long WHOLE_FILE = 1L << 60;
 
-    static SliceReaders of(ReadColumns columns, Filter[] rowGroupFilters, boolean forRewrite) {
+    static SliceReaders of(ReadColumns columns, Pushed pushed, boolean forRewrite) {
+        Filter[] rowGroupFilters = pushed.rowGroupFilters().toArray(Filter[]::new);
         SparkSession spark = SparkSession.active();
         Layout layout = columns.layout();
         StructType stored = Schemas.physical(columns.stored(), layout.schema());
@@ -50,7 +49,14 @@ record SliceReaders(
                 rowGroupFilters.length == 0 ? filtered : new ParquetReaders(hadoop, columns, stored, new Filter[0]);
         UnknownColumns unknown = forRewrite ? new UnknownColumns(layout.writtenSchema(), hadoop.value()) : null;
         return new SliceReaders(
-                filtered, unfiltered, stored, columns.constant(), FileColumns.of(layout), hadoop, unknown);
+                filtered,
+                unfiltered,
+                stored,
+                columns.constant(),
+                FileColumns.of(layout),
+                pushed.partitions(),
+                hadoop,
+                unknown);
     }
 
     @Override
@@ -60,37 +66,42 @@ record SliceReaders(
 
     @Override
     public PartitionReader<InternalRow> createReader(InputPartition slice) {
-        return read((Slice) slice, PartitionReaderFactory::createReader);
+        return read((TaskInput) slice, PartitionReaderFactory::createReader);
     }
 
     @Override
     public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition slice) {
-        return read((Slice) slice, PartitionReaderFactory::createColumnarReader);
+        return read((TaskInput) slice, PartitionReaderFactory::createColumnarReader);
     }
 
-    private <T> T read(Slice slice, BiFunction<PartitionReaderFactory, FilePartition, T> open) {
-        String folder = slice.table().location();
-        List<DataFile> files = slice.fetch();
-        if (unknown != null) {
-            files.forEach(file -> unknown.requireNoneIn(file.location(folder)));
-        }
-        boolean reliable = FooterCheck.requireReadable(
-                folder, files, stored, hadoop.value().value());
-        return open.apply(
-                reliable ? parquet : unfiltered,
-                new FilePartition(
-                        0, files.stream().map(file -> partitioned(file, folder)).toArray(PartitionedFile[]::new)));
+    private <T> PartitionReader<T> read(
+            TaskInput input, BiFunction<PartitionReaderFactory, FilePartition, PartitionReader<T>> open) {
+        String folder = input.table().location();
+        FooterCheck footers = new FooterCheck(folder, stored, hadoop.value().value());
+        return new ChainedReader<>(
+                input.parts()
+                        .filter(part -> partitions.holdsIn(part.partitionValues()))
+                        .iterator(),
+                part -> {
+                    if (unknown != null) {
+                        unknown.requireNoneIn(part.file().location(folder));
+                    }
+                    return open.apply(
+                            footers.requireReadable(part) ? parquet : unfiltered,
+                            new FilePartition(0, new PartitionedFile[] {partitioned(part, folder)}));
+                });
     }
 
-    private PartitionedFile partitioned(DataFile file, String folder) {
+    private PartitionedFile partitioned(FilePart part, String folder) {
+        DataFile file = part.file();
         Object[] values = Stream.of(constants.fields())
                 .map(column -> constant(column, file))
                 .toArray();
         return new PartitionedFile(
                 new GenericInternalRow(values),
                 SparkPath.fromPath(StoreFileSystem.pathOf(file.location(folder))),
-                0,
-                WHOLE_FILE,
+                part.start(),
+                part.length(),
                 new String[0],
                 file.modificationTime(),
                 file.size(),

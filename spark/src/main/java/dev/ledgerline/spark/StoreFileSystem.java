@@ -6,12 +6,14 @@ import dev.ledgerline.parquet.FileBytes;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
+import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.impl.OpenFileParameters;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
 
@@ -64,8 +66,19 @@ public final class StoreFileSystem extends FileSystem {
 
     @Override
     public FSDataInputStream open(Path file, int bufferBytes) throws IOException {
-        return CheckedStream.open(
-                FileBytes.of(store(), key(file), getFileStatus(file).getLen()), () -> {});
+        return open(getFileStatus(file));
+    }
+
+    /** Parquet's reader has asked for the size already, and passing it on saves a request. */
+    @Override
+    protected CompletableFuture<FSDataInputStream> openFileWithOptions(Path file, OpenFileParameters options)
+            throws IOException {
+        return CompletableFuture.completedFuture(
+                open(options.getStatus() == null ? getFileStatus(file) : options.getStatus()));
+    }
+
+    private FSDataInputStream open(FileStatus file) throws IOException {
+        return CheckedStream.open(FileBytes.of(store(), key(file.getPath()), file.getLen()), () -> {});
     }
 
     private Store store() {

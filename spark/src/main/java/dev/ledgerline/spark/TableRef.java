@@ -33,6 +33,11 @@ record TableRef(
         return identity().equals(other.identity());
     }
 
+    /** Rows that are read through this are no part of a transaction on the table. */
+    TableRef asTimeTravel() {
+        return new TableRef(cluster, name, id, location, logLocation, version, true);
+    }
+
     TableRef at(long otherVersion) {
         return new TableRef(cluster, name, id, location, logLocation, otherVersion, isTimeTravel);
     }

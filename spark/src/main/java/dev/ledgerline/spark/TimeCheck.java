@@ -12,6 +12,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
@@ -46,9 +47,12 @@ final class TimeCheck {
     }
 
     /** @param stored the columns that are read, as files name them */
-    static void requireExact(String location, Origin origin, StructType stored, Configuration hadoop) {
-        try (ParquetFileReader file =
-                ParquetFileReader.open(HadoopInputFile.fromPath(StoreFileSystem.pathOf(location), hadoop))) {
+    static void requireExact(String location, FilePart part, Origin origin, StructType stored, Configuration hadoop) {
+        try (ParquetFileReader file = ParquetFileReader.open(
+                HadoopInputFile.fromPath(StoreFileSystem.pathOf(location), hadoop),
+                HadoopReadOptions.builder(hadoop)
+                        .withRange(part.start(), part.start() + part.length())
+                        .build())) {
             FileMetaData footer = file.getFileMetaData();
             MessageType schema = footer.getSchema();
             MessageType read = ParquetReadSupport.clipParquetSchema(schema, stored, false, false, false);

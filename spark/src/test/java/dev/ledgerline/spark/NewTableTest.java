@@ -58,11 +58,11 @@ class NewTableTest extends OnSpark {
         sql("CREATE TABLE ledger.unfinished AS SELECT 'a' name");
         assertThat(rows("SELECT * FROM ledger.unfinished")).containsExactly("{\"name\":\"a\"}");
 
-        Staged late = stage("declared");
-        sql("CREATE TABLE ledger.declared (id INT)");
+        Staged late = stage("outrun");
+        sql("CREATE TABLE ledger.outrun (id INT)");
         assertThatThrownBy(() -> writeOne(late)).hasMessageContaining("dropped");
         late.abortStagedChanges();
-        assertThat(number("SELECT count(*) FROM ledger.declared")).isZero();
+        assertThat(number("SELECT count(*) FROM ledger.outrun")).isZero();
     }
 
     @Test

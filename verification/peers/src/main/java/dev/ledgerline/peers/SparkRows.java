@@ -19,16 +19,18 @@ public final class SparkRows {
     /** Takes the table's location, the number of tasks, and optionally the coordinators of the catalog {@code ledger}. */
     public static void main(String[] arguments) throws IOException {
         int tasks = Integer.parseInt(arguments[1]);
-        SparkSession spark = SparkTable.session(Path.of(System.getProperty("java.io.tmpdir")))
+        SparkSession.Builder session = SparkTable.session(Path.of(System.getProperty("java.io.tmpdir")))
                 .master("local[" + tasks + "]")
-                .config("spark.sql.shuffle.partitions", tasks)
-                .config("spark.hadoop.fs.s3a.endpoint", System.getenv("AWS_ENDPOINT_URL_S3"))
-                .config("spark.hadoop.fs.s3a.endpoint.region", System.getenv("AWS_REGION"))
-                .config("spark.hadoop.fs.s3a.path.style.access", true)
-                .config(
-                        "spark.hadoop.fs.s3a.aws.credentials.provider",
-                        "software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider")
-                .getOrCreate();
+                .config("spark.sql.shuffle.partitions", tasks);
+        if (arguments[0].startsWith("s3://")) {
+            session.config("spark.hadoop.fs.s3a.endpoint", System.getenv("AWS_ENDPOINT_URL_S3"))
+                    .config("spark.hadoop.fs.s3a.endpoint.region", System.getenv("AWS_REGION"))
+                    .config("spark.hadoop.fs.s3a.path.style.access", true)
+                    .config(
+                            "spark.hadoop.fs.s3a.aws.credentials.provider",
+                            "software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider");
+        }
+        SparkSession spark = session.getOrCreate();
         if (arguments.length > 2) {
             spark.conf().set("spark.sql.catalog.ledger", "dev.ledgerline.spark.LedgerlineCatalog");
             spark.conf().set("spark.sql.catalog.ledger.coordinator", arguments[2]);

@@ -1,0 +1,25 @@
+package dev.ledgerline.spark;
+
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** The scan of {@code readStream}. */
+record StreamScan(LedgerlineTable table, CaseInsensitiveStringMap options) implements Scan {
+    @Override
+    public StructType readSchema() {
+        return table.layout().schema();
+    }
+
+    @Override
+    public MicroBatchStream toMicroBatchStream(String checkpointLocation) {
+
+        return new TableStream(table.ref(), table.layout(), StreamOptions.of(options));
+    }
+
+    @Override
+    public String description() {
+        return "Ledgerline stream of " + table.name();
+    }
+}
