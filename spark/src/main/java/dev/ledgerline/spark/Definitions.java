@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import org.apache.spark.sql.types.DataType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -52,11 +53,11 @@ final class Definitions {
         definition.putPOJO(
                 "partitionBy",
                 Stream.of(table.partitions())
-                        .filter(transform -> !(transform instanceof ClusterByTransform))
+                        .filter(transform -> !isClustering(transform))
                         .map(Definitions::partitionColumn)
                         .toList());
         Stream.of(table.partitions())
-                .filter(ClusterByTransform.class::isInstance)
+                .filter(Definitions::isClustering)
                 .forEach(cluster -> putClusterBy(definition, cluster.references()));
         table.properties().forEach((key, value) -> {
             if (key.equals(RETENTION) || key.equals(CHECKPOINT_INTERVAL)) {
@@ -74,7 +75,10 @@ final class Definitions {
         return Json.readRequest(Json.toBytes(definition), TableDefinition.class);
     }
 
-    private static void putClusterBy(ObjectNode request, NamedReference[] columns) {
+    /** Delta Lake's extension, if the session has it, parses CLUSTER BY for all catalogs and names it otherwise. */
+private static boolean isClustering(Transform transform) { return Set.of("cluster_by", "temp_cluster_by").contains(transform.name()); }
+
+private static void putClusterBy(ObjectNode request, NamedReference[] columns) {
         String names = Stream.of(columns)
                 .map(column -> String.join(".", column.fieldNames()))
                 .collect(Collectors.joining(","));

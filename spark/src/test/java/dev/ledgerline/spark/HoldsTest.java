@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import org.apache.spark.sql.connector.expressions.NamedReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.junit.jupiter.api.Test;
+import org.apache.spark.sql.connector.catalog.TableChange;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,7 +22,7 @@ class HoldsTest extends OnSpark {
     @CsvSource(delimiter = '|', textBlock = """
             held_delete    | 2 | DELETE FROM %s WHERE id = 1
             held_update    | 3 | UPDATE %s SET id = 7 WHERE id = 1
-            held_merge     | 1 | MERGE INTO %s t USING range(2) s ON t.id = s.id WHEN MATCHED THEN DELETE
+            held_merge     | 1 | MERGE INTO %s t USING (SELECT * FROM range(2)) s ON t.id = s.id WHEN MATCHED THEN DELETE
             held_overwrite | 1 | INSERT OVERWRITE %s VALUES (9)
             """)
     void packingYieldsToAStatementUntilItHasCommitted(String name, long rowsLeft, String statement) throws Exception {
@@ -56,8 +58,9 @@ class HoldsTest extends OnSpark {
                 .isEqualTo(Map.of("upkeep", "auto", "clusterBy", "code,id", "targetFileSize", "64MiB"));
 
         sql(
-                "ALTER TABLE ledger.held_settings CLUSTER BY NONE",
+                
                 "ALTER TABLE ledger.held_settings UNSET TBLPROPERTIES (upkeep)");
+client.table("held_settings").alter(Definitions.changeOf(TableChange.clusterBy(new NamedReference[0])));
         assertThat(client.table("held_settings").describe().properties()).containsOnlyKeys("targetFileSize");
     }
 
