@@ -17,6 +17,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Pin;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.command.Worker;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.rows.command.PackHandler;
@@ -73,7 +74,7 @@ class UpkeepTest {
     }
 
     @Test
-    void aWorkerPacksAndSortsTheBacklogAndVacuumFollows() {
+    void aWorkerPacksAndSortsTheBacklogAndVacuumFollows() throws Exception {
         List<String> before = cluster.select(TOTALS);
         long bytes = table.plan(PlanRequest.ALL).toList().stream()
                 .mapToLong(DataFile::size)
@@ -91,7 +92,7 @@ class UpkeepTest {
     }
 
     @Test
-    void filesThatCannotBeReadHoldUpFewOthers() {
+    void filesThatCannotBeReadHoldUpFewOthers() throws Exception {
         addFiles(FILES, 2 * FILES);
         cluster.store("t").delete(List.of(nameOf(3), nameOf(30)));
         cluster.putParquet("t", nameOf(30), "SELECT 'no number' AS id");
@@ -109,7 +110,13 @@ class UpkeepTest {
     void aMergeWithEndlessTasksLeavesPackingAWorker() {
         table.openMerge(MergeRequest.of(null, 1000).withWork(Json.mapper().createObjectNode()));
 
-        for (int leases = 0; !cluster.client.lease().orElseThrow().kind().equals(Lease.PACKING); leases++) {
+        for (int leases = 0;
+                cluster.client
+                        .lease()
+                        .map(Lease::kind)
+                        .filter(Lease.PACKING::equals)
+                        .isEmpty();
+                leases++) {
             assertThat(leases).isLessThan(900);
             Platform.system().sleep(Duration.ofMillis(100));
         }
@@ -259,14 +266,21 @@ class UpkeepTest {
         assertThat(table.describe().version()).isEqualTo(FILES);
     }
 
-    private void workUntil(BooleanSupplier isDone) {
+    private void workUntil(BooleanSupplier isDone) throws Exception {
         long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
         try (Resources resources = Resources.temporary(256L << 20, 1L << 30)) {
-            while (!isDone.getAsBoolean()) {
-                assertThat(System.nanoTime() - deadline).as("time is left").isNegative();
-                cluster.client.lease().ifPresent(lease -> new PackHandler().run(lease, cluster.client, resources));
-                Platform.system().sleep(Duration.ofMillis(20));
+            Future<?> working;
+            try (Worker worker = new Worker(cluster.client, resources, List.of(new PackHandler()))) {
+                working = threads.submit(() -> {
+                    worker.work();
+                    return true;
+                });
+                while (!isDone.getAsBoolean()) {
+                    assertThat(System.nanoTime() - deadline).as("time is left").isNegative();
+                    Platform.system().sleep(Duration.ofMillis(20));
+                }
             }
+            working.get();
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.ledgerline.spark;
 
-import org.apache.spark.sql.types.DataType;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -17,7 +16,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
-import org.apache.spark.sql.connector.expressions.ClusterByTransform;
+import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.types.DataType$;
@@ -58,7 +57,7 @@ final class Definitions {
                         .toList());
         Stream.of(table.partitions())
                 .filter(Definitions::isClustering)
-                .forEach(cluster -> putClusterBy(definition, cluster.references()));
+                .forEach(cluster -> putClusterBy(definition, cluster.arguments()));
         table.properties().forEach((key, value) -> {
             if (key.equals(RETENTION) || key.equals(CHECKPOINT_INTERVAL)) {
                 definition.put(key, value);
@@ -76,11 +75,13 @@ final class Definitions {
     }
 
     /** Delta Lake's extension, if the session has it, parses CLUSTER BY for all catalogs and names it otherwise. */
-private static boolean isClustering(Transform transform) { return Set.of("cluster_by", "temp_cluster_by").contains(transform.name()); }
+    private static boolean isClustering(Transform transform) {
+        return Set.of("cluster_by", "temp_cluster_by").contains(transform.name());
+    }
 
-private static void putClusterBy(ObjectNode request, NamedReference[] columns) {
+    private static void putClusterBy(ObjectNode request, Expression[] columns) {
         String names = Stream.of(columns)
-                .map(column -> String.join(".", column.fieldNames()))
+                .map(column -> String.join(".", ((NamedReference) column).fieldNames()))
                 .collect(Collectors.joining(","));
         request.withObjectProperty("properties").put(UpkeepSettings.CLUSTER_BY, names.isEmpty() ? null : names);
     }

@@ -1,6 +1,5 @@
 package dev.ledgerline.spark;
 
-import org.apache.spark.sql.connector.expressions.NamedReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,9 +9,10 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.Actions;
 import java.util.List;
 import java.util.Map;
+import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.junit.jupiter.api.Test;
-import org.apache.spark.sql.connector.catalog.TableChange;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,10 +57,8 @@ class HoldsTest extends OnSpark {
         assertThat(client.table("held_settings").describe().properties())
                 .isEqualTo(Map.of("upkeep", "auto", "clusterBy", "code,id", "targetFileSize", "64MiB"));
 
-        sql(
-                
-                "ALTER TABLE ledger.held_settings UNSET TBLPROPERTIES (upkeep)");
-client.table("held_settings").alter(Definitions.changeOf(TableChange.clusterBy(new NamedReference[0])));
+        sql("ALTER TABLE ledger.held_settings UNSET TBLPROPERTIES (upkeep)");
+        client.table("held_settings").alter(Definitions.changeOf(TableChange.clusterBy(new NamedReference[0])));
         assertThat(client.table("held_settings").describe().properties()).containsOnlyKeys("targetFileSize");
     }
 
