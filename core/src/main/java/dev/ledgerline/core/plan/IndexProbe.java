@@ -91,7 +91,9 @@ final class IndexProbe implements Probe {
     /** All of the run's rows that pass, or null if blocks had better judge this many candidates. */
     @Nullable
     Matches search(long candidates) {
-        long affordable = mostLeaves() <= Math.min(FEW_LEAVES, LEAVES_PER_SPARSE_BLOCK * candidates)
+        // A range of paths has a few blocks to itself, but shares every leaf with all other ranges.
+        boolean isWhole = section.rowsInRange() == section.section().rows();
+        long affordable = isWhole && mostLeaves() <= Math.min(FEW_LEAVES, LEAVES_PER_SPARSE_BLOCK * candidates)
                 ? FEW_LEAVES
                 : affordableLeaves(candidates);
         Pages leaves = heldLeaves != null || index.isDamaged()
