@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,31 @@ public final class Cleaner {
     /** How often {@link #run} is worth calling. */
     public static Duration period(TableDefinition table) {
         return Duration.ofMillis(Math.max(1000, Math.min(table.retention().toMillis() / 8, 600_000)));
+    }
+
+    /** About when the floor can next rise, if nothing more is committed. It searches the log if there are roots to spare. */
+    public static OptionalLong dueMillis(TableLog table, TableState state) {
+        if (state.upkeep().checkpointVersion() == 0) {
+            return OptionalLong.empty();
+        }
+        TableDefinition definition = state.definition();
+        long nextRoot =
+                table.versions().kept(state).upkeep().cleanup().floorVersion() + definition.checkpointInterval();
+        return table.roots()
+                .newestFirst()
+                .skip(LATER_ROOTS)
+                .limit(1)
+                .filter(spare -> spare.slot() > state.firstSlot() && spare.version() < state.version())
+                .mapToLong(spare -> timeOf(Math.min(nextRoot, spare.version()) + 1, table, state))
+                .map(millis ->
+                        millis + definition.retention().plus(period(definition)).toMillis())
+                .findAny();
+    }
+
+    private static long timeOf(long version, TableLog table, TableState state) {
+        AtomicLong millis = new AtomicLong();
+        table.versions().forEach(state, version - 1, version, commit -> millis.set(commit.timeMillis()));
+        return millis.get();
     }
 
     public void run() {

@@ -38,7 +38,7 @@ public final class WorkerLeases {
      */
     public Optional<Lease> take(Duration pause) {
         TableState state = table.head().peek();
-        if (!mayHaveTasks(state) && !lacksKeys(state)) {
+        if (!mayHaveTasks(state) && !lacksKeys(keyless, state)) {
             return Optional.empty();
         }
         Supplier<Optional<Lease>> ask = () -> recovery.around(this::ask);
@@ -52,13 +52,24 @@ public final class WorkerLeases {
                         && !state.sequencerAddress().isEmpty()
                         && (state.files().liveFiles() > Compactor.LARGE_ROWS
                                 || !state.definition().keyColumns().isEmpty()))
-                || (state.exists()
-                        && state.definition().hasAutomaticUpkeep()
-                        && state.files().liveFiles() > 1);
+                || mayNeedPacking(state);
+    }
+
+    /** Whether it may have work that only a worker can do. */
+    public static boolean wantsWorkers(TableLog table, TableState state) {
+        return state.merges().stream().anyMatch(Entry.MergeOpened::forWorkers)
+                || mayNeedPacking(state)
+                || lacksKeys(new KeylessRows(table.storage()), state);
+    }
+
+    private static boolean mayNeedPacking(TableState state) {
+        return state.exists()
+                && state.definition().hasAutomaticUpkeep()
+                && state.files().liveFiles() > 1;
     }
 
     /** Such a table gets a sequencer if it has none, as after an import. */
-    private boolean lacksKeys(TableState state) {
+    private static boolean lacksKeys(KeylessRows keyless, TableState state) {
         try {
             return !keyless.in(state).isEmpty();
         } catch (CorruptException damaged) {

@@ -53,6 +53,10 @@ public final class JobBoard {
         return open.isPresent();
     }
 
+    public boolean hasOffers() {
+        return !offers.isEmpty();
+    }
+
     /** Whether one has asked for work lately. */
     public boolean hasWorkers() {
         return workersUntilMillis > steadyMillis();

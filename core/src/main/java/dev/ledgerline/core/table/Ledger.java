@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -9,7 +8,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
-import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.compaction.Compactor;
@@ -27,24 +25,20 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.RollCall;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Store;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,10 +53,6 @@ public final class Ledger implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
     private static final Duration HAND_OVER_IF_USED_WITHIN = Duration.ofSeconds(2);
     private static final Duration RESIGN_WITHIN = Duration.ofSeconds(5);
-    private static final Duration RESTORE_BALLAST_EVERY = Duration.ofMinutes(1);
-
-    /** Up to ten times as long if there are many tables. */
-    private static final Duration LEASE_PAUSE = Duration.ofMillis(100);
 
     private final Store root;
     private final Resources resources;
@@ -73,11 +63,13 @@ public final class Ledger implements AutoCloseable {
     private final NameChanges names;
     private final Migration migration;
     private final TableFinder finder;
-    private final ClosedMerges closedMerges;
+    private final UpkeepSchedule schedule;
+    private final Discovery discovery;
+    private final Spreading spreading;
+    private final TableLeases leases;
+    private final BallastKeeper ballast;
     private final StoreContact contact;
     private final AtomicReference<@Nullable Long> resignedNanos = new AtomicReference<>();
-    private final AtomicInteger leaseTurn = new AtomicInteger();
-    private volatile long nextBallastNanos;
 
     public Ledger(Store root, Resources resources, Peers peers) {
         this.root = root;
@@ -92,9 +84,13 @@ public final class Ledger implements AutoCloseable {
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());
-        this.closedMerges = new ClosedMerges(tables, finder, resources.platform());
+        TableShares shares = new TableShares(members, peers);
+        this.schedule = new UpkeepSchedule(resources, tables, finder, shares, new ChangeNotes(root));
+        this.discovery = new Discovery(resources.platform(), catalog, tables, members, schedule);
+        this.spreading = new Spreading(resources.platform(), tables, shares);
+        this.leases = new TableLeases(tables, schedule);
+        this.ballast = new BallastKeeper(root, resources.platform(), tables);
         this.contact = new StoreContact(root, resources.platform(), tables);
-        this.nextBallastNanos = resources.platform().nanoTime();
     }
 
     /**
@@ -196,9 +192,18 @@ public final class Ledger implements AutoCloseable {
 
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
     public Pending<byte[]> receive(String table, byte[] request) {
+        if (TableShares.isWakeUpCall(request)) {
+            Optional.ofNullable(tables.find(requireName(table)))
+                    .ifPresent(open -> open.activity().holdAwake(TableShares.CALL_LASTS));
+            return Pending.done(request);
+        }
         try (Allowance.Share unused = admit(table)) {
             OpenTable open = tables.find(table);
-            return open == null ? Router.disown() : open.router().receive(request);
+            if (open == null) {
+                return Router.disown();
+            }
+            tables.noteUse(open);
+            return open.router().receive(request);
         }
     }
 
@@ -208,35 +213,16 @@ public final class Ledger implements AutoCloseable {
         if (question.isRollCall()) {
             return RollCall.answer(open == null ? null : open.log(), members, question);
         }
-        return open == null ? new byte[0] : open.feed().answer(question);
+        if (open == null) {
+            return new byte[0];
+        }
+        tables.noteUse(open);
+        return open.feed().answer(question);
     }
 
     /** A task for a worker. Tables take turns. */
     public Optional<Lease> lease() {
-        List<OpenTable> open = new ArrayList<>(tables.all());
-        Collections.rotate(open, leaseTurn.incrementAndGet());
-        Duration pause = LEASE_PAUSE.multipliedBy(Math.min(10, 1 + open.size() / 10));
-        Optional<Lease> lease = open.stream()
-                .map(table -> lease(table, pause))
-                .flatMap(Optional::stream)
-                .findFirst();
-        if (lease.isEmpty()) {
-            closedMerges.noteIdleWorker();
-        }
-        return lease;
-    }
-
-    /** A table that is damaged or has ended must not keep workers from the others. Its own requests report it. */
-    private static Optional<Lease> lease(OpenTable table, Duration pause) {
-        try {
-            return table.lease(pause);
-        } catch (LedgerlineException e) {
-            if (e.code() != ErrorCode.CORRUPT && !(e instanceof TableEndedException)) {
-                throw e;
-            }
-            LOG.debug("{} gives out no tasks: {}", table.name(), e.detail());
-            return Optional.empty();
-        }
+        return leases.take();
     }
 
     /** What this process last knew of each open table. Reads nothing. */
@@ -317,7 +303,10 @@ public final class Ledger implements AutoCloseable {
         members.tend();
         members.greet();
         follow();
-        tables.all().forEach(table -> table.maintenance().audit(openCount()));
+        tables.all().forEach(table -> {
+            table.maintenance().recordMilestone();
+            table.maintenance().audit(openCount());
+        });
         watch();
         tend();
         clean();
@@ -330,7 +319,10 @@ public final class Ledger implements AutoCloseable {
     public void resign() {
         resignedNanos.compareAndSet(null, platform().nanoTime());
         long deadlineNanos = Objects.requireNonNull(resignedNanos.get()) + RESIGN_WITHIN.toNanos();
-        List<OpenTable> open = List.copyOf(tables.all());
+        List<OpenTable> open = tables.all().stream()
+                .sorted(Comparator.comparing(Set.copyOf(tables.awake())::contains)
+                        .reversed())
+                .toList();
         IoClass.LOG.run(() -> resources.cores().forEachBlocking(open.size(), i -> {
             if (platform().nanoTime() - deadlineNanos < 0) {
                 resign(open.get(i));
@@ -338,12 +330,17 @@ public final class Ledger implements AutoCloseable {
         }));
     }
 
-    private static void resign(OpenTable table) {
+    private void resign(OpenTable table) {
         try {
+            TableState state = table.log().head().peek();
+            boolean led = table.log().head().leads(state);
             if (table.log().head().sinceLastMove().compareTo(HAND_OVER_IF_USED_WITHIN) < 0) {
                 table.router().handOver();
             }
             table.log().takeover().resign();
+            if (led && tables.isAwake(table) && table.isNews(UpkeepNeed.of(table.log(), state))) {
+                new ChangeNotes(root).leave(table.name());
+            }
         } catch (LedgerlineException e) {
             LOG.info("{} was not handed over: {}", table.name(), e.detail());
         }
@@ -390,8 +387,8 @@ public final class Ledger implements AutoCloseable {
         return tables.count();
     }
 
-    Collection<OpenTable> openTables() {
-        return tables.all();
+    OpenTables openTables() {
+        return tables;
     }
 
     boolean warm(RunKeeper.Kind lane) {
@@ -416,7 +413,6 @@ public final class Ledger implements AutoCloseable {
         migration.runIfDue();
     }
 
-    /** Closes the tables that no longer fit, or opens those that others have created. */
     /** Begins to read a remote store's first tables, which takes a dozen requests in turn. Returns at once. */
     public void beginLoading() {
         if (root.isRemote()) {
@@ -429,32 +425,22 @@ public final class Ledger implements AutoCloseable {
         return root.location();
     }
 
+    /** Closes the tables that no longer fit, and learns of those that others have created. */
     void discover() {
         tables.fit();
-        finder.discover();
+        discovery.runIfDue();
     }
 
-    void findClosedMerges() {
-        closedMerges.step();
+    UpkeepSchedule schedule() {
+        return schedule;
     }
 
-    /** Keeps room in the store for vacuum's claim of the largest run of removal records. */
+    Spreading spreading() {
+        return spreading;
+    }
+
     void restoreBallast() {
-        List<TableState> led = tables.all().stream()
-                .map(table -> table.log().head())
-                .flatMap(head -> Stream.of(head.peek()).filter(head::leads))
-                .toList();
-        if (!led.isEmpty() && resources.platform().nanoTime() - nextBallastNanos >= 0) {
-            nextBallastNanos = resources.platform().nanoTime() + RESTORE_BALLAST_EVERY.toNanos();
-            Ballast.forTakeover(root).restore(0);
-            Ballast.forAlter(root).restore(0);
-            Ballast.forFreeing(root)
-                    .restore(led.stream()
-                            .flatMap(state -> state.layout().removals().stream())
-                            .mapToLong(run -> run.ref().bytes())
-                            .max()
-                            .orElse(0));
-        }
+        ballast.restoreIfDue();
     }
 
     void clean() {

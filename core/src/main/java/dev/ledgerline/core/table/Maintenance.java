@@ -8,9 +8,11 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,11 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a ledger's background work. Each kind has threads of its own, so that none waits for another, and more than one
- * if there are several tables, so that a slow table holds up only itself.
+ * if there are several tables, so that a slow table holds up only itself. Only the tables that are awake get any.
  */
 public final class Maintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
     private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
+    private static final Duration WATCH_EVERY = Duration.ofMillis(250);
     private static final Duration FOLLOW_EVERY = Duration.ofMillis(250);
 
     /** Among many tables, one that seldom changes is followed only about once in so many commits. */
@@ -37,11 +40,21 @@ public final class Maintenance implements AutoCloseable {
     /** However many tables are idle, the store is asked about one of them this often. */
     private static final Duration IDLE_LOOKS_APART = Duration.ofMillis(100);
 
+    /** The further threads of a kind only matter while the first is held up. */
+    private static final Duration SHORTEST_HELPER_PAUSE = Duration.ofMillis(250);
+
+    /** With more tables awake than these, the quiet ones are visited less often. */
+    private static final int FEW_TABLES = 16;
+
     private final CountDownLatch stop = new CountDownLatch(1);
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final Ledger ledger;
     private final Platform platform;
+    private final OpenTables tables;
     private final List<Kind> kinds;
+    private final Kind following;
+    private final Kind watching;
+    private final Semaphore takeovers;
 
     /** Only the thread that opens tables uses it, once that has started. */
     private int tablesStaffed;
@@ -51,6 +64,13 @@ public final class Maintenance implements AutoCloseable {
     private Maintenance(Ledger ledger) {
         this.ledger = ledger;
         this.platform = ledger.platform();
+        this.tables = ledger.openTables();
+        this.takeovers = new Semaphore(ledger.resources().io().mostCalls() / 2);
+        this.following = punctual("follow", FOLLOW_EVERY, this::follow);
+        this.watching = punctual("watch", WATCH_EVERY, table -> {
+            table.maintenance().watch();
+            return WATCH_EVERY;
+        });
         this.kinds = List.of(
                 whileDue("checkpoint", 4, Duration.ofMillis(10), TableMaintenance::checkpoint),
                 whileDue("compact-small", 2, Duration.ofMillis(100), maintenance -> maintenance.compact(Size.SMALL)),
@@ -67,11 +87,13 @@ public final class Maintenance implements AutoCloseable {
                 every("vacuum", 2, Duration.ofSeconds(1), TableMaintenance::vacuum),
                 whileDue("index", 1, Duration.ofMillis(250), TableMaintenance::index),
                 every("index-use", 1, Duration.ofMillis(250), TableMaintenance::reportIndexUse),
-                kind("follow", 8, FOLLOW_EVERY, this::follow),
-                every("watch", 8, Duration.ofMillis(250), TableMaintenance::watch),
+                following,
+                watching,
+                kind("spread", 4, Duration.ofMillis(250), this::spread),
+                every("milestone", 8, Duration.ofMillis(500), TableMaintenance::recordMilestone),
                 every("audit", 2, Duration.ofMillis(500), maintenance -> maintenance.audit(ledger.openCount())),
                 every("tend", 2, Duration.ofMillis(500), TableMaintenance::tend),
-                every("clean", 2, Duration.ofSeconds(1), TableMaintenance::clean));
+                every("clean", 4, Duration.ofSeconds(1), TableMaintenance::clean));
     }
 
     public static Maintenance start(Ledger ledger) {
@@ -86,8 +108,16 @@ public final class Maintenance implements AutoCloseable {
             ledger.migrate();
             return false;
         });
-        maintenance.loop("closed-merges", Duration.ofMillis(500), () -> {
-            IoClass.UPKEEP.run(ledger::findClosedMerges);
+        maintenance.loop("sleep", Duration.ofSeconds(1), () -> {
+            maintenance.putIdleTablesToSleep();
+            return false;
+        });
+        maintenance.loop("schedule", Duration.ofMillis(500), () -> {
+            IoClass.UPKEEP.run(ledger.schedule()::step);
+            return false;
+        });
+        maintenance.loop("failover", Duration.ofMillis(100), () -> {
+            maintenance.watchOrphans();
             return false;
         });
         maintenance.loop("contact", Duration.ofMillis(100), () -> {
@@ -125,13 +155,42 @@ public final class Maintenance implements AutoCloseable {
 
     /** Gives each kind a thread for each table, up to its limit. */
     private void staff() {
-        for (int tables = Math.max(1, ledger.openCount()); tablesStaffed < tables; tablesStaffed++) {
+        for (int count = Math.max(1, tables.count()); tablesStaffed < count; tablesStaffed++) {
             for (Kind kind : kinds) {
                 if (tablesStaffed < kind.mostThreads) {
-                    loop(kind.name, kind.pause, () -> kind.rounds.visit(ledger.openTables()));
+                    Duration pause = tablesStaffed == 0
+                            ? kind.pause
+                            : Collections.max(List.of(kind.pause, SHORTEST_HELPER_PAUSE));
+                    loop(kind.name, pause, () -> kind.rounds.visit(tables.awake()));
                 }
             }
         }
+    }
+
+    private void putIdleTablesToSleep() {
+        new Sleep(tables, ledger.schedule())
+                .afterRounds(kinds.stream()
+                        .filter(kind -> !kind.equals(following))
+                        .map(Kind::rounds)
+                        .toList());
+        kinds.forEach(kind -> kind.rounds.keepOnly(tables::isAwake));
+    }
+
+    /** A takeover mostly waits for the store, so it takes many at once to be done with hundreds in seconds. */
+    private void watchOrphans() {
+        List<OpenTable> orphans = new LostMembers(ledger.members(), tables).orphans();
+        for (int started = 0; started < orphans.size() / 2 && takeovers.tryAcquire(); started++) {
+            platform.startAtOnce(() -> {
+                attempt(() -> watching.rounds.visit(orphans));
+                takeovers.release();
+            });
+        }
+    }
+
+    private Duration spread(OpenTable table) {
+        ledger.spreading().wakeFollowers(table);
+        ledger.spreading().handOverIfMisplaced(table);
+        return WATCH_EVERY;
     }
 
     private Duration follow(OpenTable table) {
@@ -147,8 +206,8 @@ public final class Maintenance implements AutoCloseable {
         }
         long quietMillis = log.nowMillis() - state.timeMillis();
         // At random, so that the looks are spread out, and a store that falls silent is soon noticed.
-        long idleMillis =
-                Math.floorMod(platform.randomLong(), 2 * IDLE_LOOKS_APART.toMillis() * Math.max(1, ledger.openCount()));
+        long idleMillis = Math.floorMod(
+                platform.randomLong(), 2 * IDLE_LOOKS_APART.toMillis() * Math.max(1, tables.awakeCount()));
         return Duration.ofMillis(
                 Math.max(FOLLOW_EVERY.toMillis(), Math.min(COMMITS_PER_LOOK * quietMillis, idleMillis)));
     }
@@ -162,11 +221,26 @@ public final class Maintenance implements AutoCloseable {
 
     /** {@code work} returns whether there was any. */
     private Kind whileDue(String name, int mostThreads, Duration pause, Predicate<TableMaintenance> work) {
-        return kind(name, mostThreads, pause, table -> work.test(table.maintenance()) ? Duration.ZERO : pause);
+        return kind(name, mostThreads, pause, table -> {
+            if (!work.test(table.maintenance())) {
+                return pause;
+            }
+            table.activity().noteUse();
+            return Duration.ZERO;
+        });
     }
 
     private Kind kind(String name, int mostThreads, Duration pause, Function<OpenTable, Duration> work) {
-        return new Kind(name, mostThreads, pause, new Rounds<>(platform::nanoTime, work));
+        return new Kind(name, mostThreads, pause, new Rounds<>(platform::nanoTime, this::quietTime, work));
+    }
+
+    private Duration quietTime(OpenTable table) {
+        return tables.awakeCount() > FEW_TABLES ? table.activity().quietTime() : Duration.ZERO;
+    }
+
+    /** For work that looks out for what other processes do, however quiet the table is here. */
+    private Kind punctual(String name, Duration pause, Function<OpenTable, Duration> work) {
+        return new Kind(name, 8, pause, new Rounds<>(platform::nanoTime, table -> Duration.ZERO, work));
     }
 
     /** Repeats {@code round}, pausing whenever it found no work. */

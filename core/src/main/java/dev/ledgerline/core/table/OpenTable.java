@@ -34,6 +34,7 @@ import dev.ledgerline.core.verify.IndexCheck;
 import dev.ledgerline.core.verify.Verifier;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class OpenTable {
     /** The objects that serve a table, measured on an empty one. */
     private static final int FIXED_BYTES = 8 << 10;
+
+    private static final long LARGE_RUN_BYTES = 4 << 20;
 
     private final TableLog table;
     private final CurrentLeader currentLeader;
@@ -52,9 +55,11 @@ final class OpenTable {
     private final EarlyLookup earlyLookup;
     private final TableMaintenance maintenance;
     private final WorkerLeases leases;
+    private final Activity activity;
     private final Packer packer;
     private final SharedJob<VerifyReport> verification;
     private volatile @Nullable Measured measured;
+    private final AtomicReference<UpkeepNeed> reported = new AtomicReference<>(UpkeepNeed.NONE);
 
     private record Measured(Identity identity, long bytes) {}
 
@@ -71,6 +76,7 @@ final class OpenTable {
             table.head().serveNoClients();
         }
         this.planner = planner;
+        this.activity = new Activity(resources.platform(), table.head());
         this.root = root;
         this.recovery = new Recovery(table);
         BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
@@ -91,7 +97,8 @@ final class OpenTable {
                 recovery,
                 keeper,
                 new IndexReporter(table, planner, router, keeper),
-                peers);
+                peers,
+                activity);
         this.leases = new WorkerLeases(table, router, recovery);
         this.verification = new SharedJob<>(
                 resources.platform(),
@@ -125,6 +132,21 @@ final class OpenTable {
 
     TableMaintenance maintenance() {
         return maintenance;
+    }
+
+    /** Whether every member keeps a share of its runs. */
+    boolean isLarge() {
+        return table.head().peek().files().runs().stream()
+                .anyMatch(run -> run.ref().bytes() > LARGE_RUN_BYTES);
+    }
+
+    Activity activity() {
+        return activity;
+    }
+
+    /** Whether it differs from what was last asked about, and so passed on. */
+    boolean isNews(UpkeepNeed need) {
+        return !need.equals(reported.getAndSet(need));
     }
 
     Commits commits(TableLog pinned) {

@@ -13,6 +13,7 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.sequence.Head;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -21,6 +22,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Closing only forgets a table, as a restart would: the next request loads it again, and the next write takes it over
  * in a new term. Requests that are under way go on with it, and until they end it is handed out again, so that a process
  * never has two sequencers for one table.
+ *
+ * <p>An open table is awake from when it is asked for until it is put to sleep. Only then does it get background work.
  */
 final class OpenTables {
     private static final int PART_OF_CACHE = 3;
@@ -65,6 +70,7 @@ final class OpenTables {
     private final Loan memory;
     private final Allowance loading;
     private final Map<String, OpenTable> open = new ConcurrentSkipListMap<>();
+    private final Map<String, OpenTable> awake = new ConcurrentSkipListMap<>();
     private final Map<String, Usage> usages = new ConcurrentHashMap<>();
     private final Map<String, OpenTable> stillInUse = Caffeine.newBuilder()
             .weakValues()
@@ -74,6 +80,7 @@ final class OpenTables {
 
     // Guarded by this.
     private final Deque<String> latest = new ArrayDeque<>();
+    private final Set<String> closedAwake = new TreeSet<>();
     private long usedBytes;
     private long crowdedUntilNanos;
 
@@ -109,6 +116,61 @@ final class OpenTables {
         return usages.size();
     }
 
+    /** In the order of their names. The view is live. */
+    Collection<OpenTable> awake() {
+        return awake.values();
+    }
+
+    int awakeCount() {
+        return awake.size();
+    }
+
+    boolean isAwake(String name) {
+        return awake.containsKey(name);
+    }
+
+    boolean isAwake(OpenTable table) {
+        return table.equals(awake.get(table.name()));
+    }
+
+    /** For each request, before it is answered. It may ask the store. */
+    void noteUse(OpenTable table) {
+        wake(table);
+        table.maintenance().auditAfterSleep(count());
+    }
+
+    void wake(OpenTable table) {
+        table.activity().noteUse();
+        if (!isAwake(table)) {
+            synchronized (this) {
+                if (table.equals(open.get(table.name()))) {
+                    awake.put(table.name(), table);
+                }
+            }
+        }
+    }
+
+    /** Returns false if it has been used within the period after all. */
+    synchronized boolean sleepIfIdleFor(Duration period, OpenTable table) {
+        // In this order, since a request notes its use before it looks whether the table is awake.
+        if (!awake.remove(table.name(), table)) {
+            return false;
+        } else if (!table.activity().hasBeenIdleFor(period)) {
+            awake.put(table.name(), table);
+            return false;
+        }
+        table.maintenance().noteSleep();
+        remeasure(table);
+        return true;
+    }
+
+    /** The tables that this process has closed while it led them, and before they fell asleep. */
+    synchronized List<String> takeClosedAwake() {
+        List<String> names = List.copyOf(closedAwake);
+        closedAwake.clear();
+        return names;
+    }
+
     /** Null unless it is open. This does not count as asking for it. */
     @Nullable
     OpenTable peek(String name) {
@@ -131,6 +193,7 @@ final class OpenTables {
             return null;
         }
         usage.askedNanos = platform.nanoTime();
+        wake(usage.table);
         return usage.table;
     }
 
@@ -210,10 +273,10 @@ final class OpenTables {
         }
     }
 
-    /** Measures every table again, and closes what no longer fits. To be called a few times a second. */
+    /** Measures the tables that are awake, and closes what no longer fits. To be called a few times a second. */
     synchronized void fit() {
-        open.values().forEach(this::forgetIfEnded);
-        usages.values().forEach(this::measure);
+        awake.values().forEach(this::forgetIfEnded);
+        awake.keySet().forEach(name -> measure(Objects.requireNonNull(usages.get(name))));
         settle();
     }
 
@@ -249,6 +312,7 @@ final class OpenTables {
         usage.askedNanos = platform.nanoTime();
         usages.put(name, usage);
         open.put(name, usage.table);
+        wake(usage.table);
         latest.addLast(name);
         if (latest.size() > LATEST) {
             latest.removeFirst();
@@ -290,6 +354,10 @@ final class OpenTables {
             if (count() <= ALWAYS_OPEN || usedBytes <= capacityBytes / 8 * 7) {
                 return;
             }
+            Head head = idle.table.log().head();
+            if (isAwake(idle.table) && head.leads(head.peek())) {
+                closedAwake.add(idle.table.name());
+            }
             remove(idle.table);
             stillInUse.put(idle.table.name(), idle.table);
             crowdedUntilNanos = now + CROWDED_FOR.toNanos();
@@ -311,6 +379,7 @@ final class OpenTables {
 
     private synchronized void remove(OpenTable table) {
         if (open.remove(table.name(), table)) {
+            awake.remove(table.name());
             usedBytes -= Objects.requireNonNull(usages.remove(table.name())).bytes;
             disk.release(table.log().storage().store().location() + " ");
         }

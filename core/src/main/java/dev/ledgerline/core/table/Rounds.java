@@ -1,25 +1,36 @@
 package dev.ledgerline.core.table;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** One kind of work on many tables, by any number of threads. Each passes over a table that another is at. */
 final class Rounds<T> {
+    private static final long LONGEST_SLACK_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final class Turn {
+        final AtomicBoolean isTaken = new AtomicBoolean();
+        volatile boolean hasBegun;
+        volatile long begunNanos;
+        volatile long dueNanos;
+    }
+
     private final LongSupplier clock;
+    private final Function<T, Duration> quietTime;
     private final Function<T, Duration> work;
+    private final Map<T, Turn> turns = new ConcurrentHashMap<>();
 
-    // Guarded by this.
-    private final Set<T> taken = new HashSet<>();
-    private final Map<T, Long> dueNanos = new WeakHashMap<>();
-
-    /** @param work returns how long the table may be left alone */
-    Rounds(LongSupplier clock, Function<T, Duration> work) {
+    /**
+     * @param quietTime for how long nothing has happened to a table. Its visits grow as far apart, up to two seconds
+     * @param work returns how long the table is left alone in any case
+     */
+    Rounds(LongSupplier clock, Function<T, Duration> quietTime, Function<T, Duration> work) {
         this.clock = clock;
+        this.quietTime = quietTime;
         this.work = work;
     }
 
@@ -27,12 +38,16 @@ final class Rounds<T> {
     boolean visit(Iterable<T> tables) {
         boolean more = false;
         for (T table : tables) {
-            if (take(table)) {
+            Turn turn = turns.computeIfAbsent(table, key -> new Turn());
+            if (isDue(table, turn) && turn.isTaken.compareAndSet(false, true)) {
                 Duration rest = Duration.ZERO;
+                turn.begunNanos = clock.getAsLong();
                 try {
                     rest = work.apply(table);
                 } finally {
-                    leave(table, rest);
+                    turn.dueNanos = clock.getAsLong() + rest.toNanos();
+                    turn.hasBegun = true;
+                    turn.isTaken.set(false);
                 }
                 more |= rest.isZero();
             }
@@ -40,13 +55,28 @@ final class Rounds<T> {
         return more;
     }
 
-    private synchronized boolean take(T table) {
-        Long due = dueNanos.get(table);
-        return (due == null || clock.getAsLong() - due >= 0) && taken.add(table);
+    /** Whether a visit has begun and ended within the period, and no other is under way. */
+    boolean hasVisitedWithin(Duration period, T table) {
+        Turn turn = turns.get(table);
+        return turn != null
+                && turn.hasBegun
+                && !turn.isTaken.get()
+                && clock.getAsLong() - turn.begunNanos <= period.toNanos();
     }
 
-    private synchronized void leave(T table, Duration rest) {
-        dueNanos.put(table, clock.getAsLong() + rest.toNanos());
-        taken.remove(table);
+    /** Lets go of the other tables. Their turns stay taken, so that no thread which has just found one begins beside a new one. */
+    void keepOnly(Predicate<T> kept) {
+        turns.entrySet()
+                .removeIf(turn ->
+                        !kept.test(turn.getKey()) && turn.getValue().isTaken.compareAndSet(false, true));
+    }
+
+    private boolean isDue(T table, Turn turn) {
+        long nowNanos = clock.getAsLong();
+        if (!turn.hasBegun || nowNanos - turn.dueNanos < 0) {
+            return !turn.hasBegun;
+        }
+        return nowNanos - turn.begunNanos
+                >= Math.min(LONGEST_SLACK_NANOS, quietTime.apply(table).toNanos() / 2);
     }
 }

@@ -43,7 +43,7 @@ final class StoreContact {
     /** The tables whose logs this process cannot read or write. Reads nothing. */
     List<String> stuckTables() {
         boolean isRecovering = !hasPassed(TIME_TO_RECOVER, regainedNanos);
-        return tables.all().stream()
+        return tables.awake().stream()
                 .filter(table -> table.log().leadership().hasBeenStuckFor(SILENCE)
                         || (!isRecovering && table.log().log().hasBeenSilentFor(SILENCE)))
                 .map(OpenTable::name)
@@ -75,7 +75,7 @@ final class StoreContact {
     }
 
     private boolean isAnyLogSilentFor(Duration period) {
-        return tables.all().stream().anyMatch(table -> table.log().log().hasBeenSilentFor(period));
+        return tables.awake().stream().anyMatch(table -> table.log().log().hasBeenSilentFor(period));
     }
 
     private boolean hasPassed(Duration period, long sinceNanos) {

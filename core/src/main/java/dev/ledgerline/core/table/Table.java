@@ -474,6 +474,7 @@ public final class Table {
             on = serve(finder.require(name));
             served = on;
         }
+        finder.noteUse(on.shared);
         return on;
     }
 

@@ -8,21 +8,16 @@ import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,37 +25,18 @@ import org.slf4j.LoggerFactory;
 /** Finds the tables of a store, whether or not they are open. Thread-safe. */
 final class TableFinder {
     private static final Logger LOG = LoggerFactory.getLogger(TableFinder.class);
-    private static final Duration DISCOVER_EVERY = Duration.ofSeconds(5);
-
-    /** While not all tables fit, one that is closed gets a turn this often, for its cleanup and its merges. */
-    private static final Duration TURN_EVERY = Duration.ofMinutes(1);
-
     private static final int SUMMARY_BYTES = 256;
     private static final int READ_AT_ONCE = 4;
-    /** Names that were free are looked at again in turn, so many in each round. */
-    private static final int FREE_PER_ROUND = 50;
-
     private final Store root;
     private final Resources resources;
     private final Catalog catalog;
     private final OpenTables tables;
-    /** Those that were looked at longest ago first. */
-    private final Set<String> free = Collections.synchronizedSet(new LinkedHashSet<>());
-
-    private volatile long nextDiscoveryNanos;
-    private volatile long nextTurnNanos;
-    private volatile String lastTurn = "";
-
     /** What a log said at a slot. The id is null if there was no table. */
-    record Summary(long slot, @Nullable String id, long version, boolean needsWorkers) {
-        static final Summary NONE = new Summary(-1, null, 0, false);
+    record Summary(long slot, @Nullable String id, long version) {
+        static final Summary NONE = new Summary(-1, null, 0);
 
         static Summary of(TableState state) {
-            return new Summary(
-                    state.slot(),
-                    state.exists() ? state.id() : null,
-                    state.version(),
-                    state.merges().stream().anyMatch(Entry.MergeOpened::forWorkers));
+            return new Summary(state.slot(), state.exists() ? state.id() : null, state.version());
         }
     }
 
@@ -71,12 +47,14 @@ final class TableFinder {
         this.root = root;
         this.resources = resources;
         this.tables = tables;
-        this.nextDiscoveryNanos = resources.platform().nanoTime();
-        this.nextTurnNanos = nextDiscoveryNanos + TURN_EVERY.toNanos();
     }
 
     Platform platform() {
         return resources.platform();
+    }
+
+    void noteUse(OpenTable table) {
+        tables.noteUse(table);
     }
 
     /** Null if the name is free but has been used, so that a drop may be a repeat. */
@@ -131,68 +109,66 @@ final class TableFinder {
 
     /** As of the end of the log. It opens no table, so that asking after many closes none that is in use. */
     Summary summarize(String name) {
+        return examine(name, Summary.NONE, open -> Summary.of(endOfOpen(open)), this::summarizeClosed);
+    }
+
+    /** Neither opens nor wakes the table. */
+    UpkeepNeed upkeepNeed(String name) {
+        return examine(
+                name,
+                UpkeepNeed.NONE,
+                open -> UpkeepNeed.of(open, endOfOpen(open)),
+                closed -> UpkeepNeed.of(closed, endOfClosed(closed)));
+    }
+
+    private <T> T examine(String name, T ifFree, Function<TableLog, T> ifOpen, Function<TableLog, T> ifClosed) {
         while (true) {
             try {
                 OpenTable open = tables.peek(name);
-                if (open == null) {
-                    return summarizeClosed(catalog.newest(name));
+                if (open != null) {
+                    return ifOpen.apply(open.log());
                 }
-                try (Allowance.Share unused = tables.isLoaded(name) ? null : tables.awaitRoomToLoad()) {
-                    return Summary.of(open.log().served(open.log().head().current()));
-                }
+                CatalogRecord record = catalog.newest(name);
+                return record == null || record.placement() == null
+                        ? ifFree
+                        : ifClosed.apply(TableLog.open(root, Binding.of(catalog, record), resources));
             } catch (TableEndedException e) {
                 LOG.debug("Looking for {} again: {}", name, e.detail());
             }
         }
     }
 
-    private Summary summarizeClosed(@Nullable CatalogRecord record) {
-        if (record == null || record.placement() == null) {
-            return Summary.NONE;
-        }
-        TableLog table = TableLog.open(root, Binding.of(catalog, record), resources);
-        SummaryKey key = new SummaryKey(this, record.placement());
+    private Summary summarizeClosed(TableLog table) {
+        SummaryKey key = new SummaryKey(this, table.binding().placement());
         Summary known = resources.cache().peek(key);
         if (known != null && table.log().listing().list(known.slot, 2).equals(List.of(known.slot))) {
             return known;
         }
+        Summary found = Summary.of(endOfClosed(table));
+        resources.cache().put(key, found, SUMMARY_BYTES);
+        return found;
+    }
+
+    private TableState endOfOpen(TableLog table) {
+        try (Allowance.Share unused = tables.isLoaded(table.name()) ? null : tables.awaitRoomToLoad()) {
+            return table.served(table.head().current());
+        }
+    }
+
+    private TableState endOfClosed(TableLog table) {
         try (Allowance.Share unused = tables.awaitRoomToLoad()) {
-            Summary found = Summary.of(table.served(table.head().probe()));
-            resources.cache().put(key, found, SUMMARY_BYTES);
-            return found;
+            return table.served(table.head().probe());
         }
     }
 
     /** Opens and reads a few tables. Whoever needs one of them hears what is wrong with it. */
     void loadFirst() {
         try {
-            List<String> names = openSome(candidates().limit(READ_AT_ONCE), tables.spareCount());
+            List<String> names = Discovery.openSome(
+                    tables, catalog.names().stream().limit(READ_AT_ONCE).toList(), READ_AT_ONCE);
             resources.cores().forEachBlocking(names.size(), i -> summarize(names.get(i)));
         } catch (LedgerlineException e) {
             LOG.debug("The tables are read later: {}", e.detail());
-        }
-    }
-
-    /** Opens the tables that others have created, as far as there is room, if it is time to look. */
-    void discover() {
-        long now = resources.platform().nanoTime();
-        if (now - nextDiscoveryNanos < 0) {
-            return;
-        }
-        long spare = tables.spareCount();
-        if (spare > 0) {
-            nextDiscoveryNanos = now + DISCOVER_EVERY.toNanos();
-            synchronized (free) {
-                free.stream().limit(FREE_PER_ROUND).toList().forEach(free::remove);
-            }
-            int found = openSome(candidates().filter(name -> !free.contains(name)), spare)
-                    .size();
-            // The rest follow once these have been read, and their sizes are known.
-            nextDiscoveryNanos = found == spare ? now : nextDiscoveryNanos;
-        } else if (now - nextTurnNanos >= 0) {
-            nextTurnNanos = now + TURN_EVERY.toNanos();
-            List<String> next = openSome(candidates().filter(name -> name.compareTo(lastTurn) > 0), 1);
-            lastTurn = next.isEmpty() ? "" : next.get(0);
         }
     }
 
@@ -208,29 +184,5 @@ final class TableFinder {
             }
             return true;
         }
-    }
-
-    private List<String> openSome(Stream<String> names, long limit) {
-        return names.filter(name -> tables.peek(name) == null && tryOpen(name))
-                .limit(limit)
-                .toList();
-    }
-
-    /** One that fails now is left for the next look, so that it cannot keep the others closed. */
-    private boolean tryOpen(String name) {
-        try {
-            if (tables.find(name) != null) {
-                return true;
-            }
-            free.add(name);
-        } catch (LedgerlineException e) {
-            LOG.debug("{} is opened later: {}", name, e.detail());
-        }
-        return false;
-    }
-
-    /** The names that tables may have, in order. */
-    Stream<String> candidates() {
-        return catalog.names().stream();
     }
 }

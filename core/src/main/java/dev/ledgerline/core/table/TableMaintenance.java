@@ -14,6 +14,7 @@ import dev.ledgerline.core.prefetch.IndexReporter;
 import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
@@ -25,7 +26,9 @@ import dev.ledgerline.core.vacuum.VacuumSchedule;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -40,6 +43,9 @@ final class TableMaintenance {
     private static final Duration AUDITS_APART = Duration.ofSeconds(2);
     private static final Duration IDLE_AUDITS_APART = Duration.ofSeconds(10);
     private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
+    private static final Duration ABANDONED_AFTER = Duration.ofMinutes(5);
+    private static final Duration QUIET_FOR_HANDOVER = Duration.ofMillis(500);
+    private static final Duration HANDOVERS_APART = Duration.ofMinutes(1);
 
     private final Store root;
     private final TableLog table;
@@ -51,6 +57,9 @@ final class TableMaintenance {
     private final IndexReporter reporter;
     private final boolean hasPeers;
     private final SequencerWatch watch;
+    private final Activity activity;
+    private final Lock auditing;
+    private final AtomicInteger leadersRounds = new AtomicInteger();
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
 
@@ -59,6 +68,7 @@ final class TableMaintenance {
 
     private volatile long auditedSlot = -1;
     private volatile long auditedNanos;
+    private volatile boolean hasSlept;
 
     TableMaintenance(
             Store root,
@@ -69,7 +79,10 @@ final class TableMaintenance {
             Recovery recovery,
             RunKeeper keeper,
             IndexReporter reporter,
-            Peers peers) {
+            Peers peers,
+            Activity activity) {
+        this.activity = activity;
+        this.auditing = table.storage().platform().newLock();
         this.root = root;
         this.table = table;
         this.currentLeader = currentLeader;
@@ -115,7 +128,7 @@ final class TableMaintenance {
 
     void vacuum() {
         TableState state = table.head().peek();
-        if (VacuumSchedule.dueMillis(state).orElse(Long.MAX_VALUE) <= table.nowMillis()) {
+        if (VacuumSchedule.dueMillis(state).orElse(Long.MAX_VALUE) <= table.nowMillis() && !isResting("next vacuum")) {
             ifLeading("vacuum", leader -> {
                 Vacuum vacuum = new Vacuum(table, table.dataFiles(), Ballast.forFreeing(root), router, recovery);
                 try {
@@ -124,7 +137,8 @@ final class TableMaintenance {
                                     .files()
                             > 0;
                 } finally {
-                    rest("vacuum", VacuumSchedule.rest(state.definition()));
+                    // Under a name of its own, since a failure sets a short rest.
+                    rest("next vacuum", VacuumSchedule.rest(state.definition()));
                 }
             });
         }
@@ -150,21 +164,77 @@ final class TableMaintenance {
         });
     }
 
-    /** Looks for lost slots, if it is time to. However many tables are idle, few are audited each second. */
-    void audit(int openTables) {
+    void recordMilestone() {
         table.takeover().recordMilestone();
+    }
+
+    /** Looks for lost slots, if it is time to. However many logs stand still, few are audited each second. */
+    void audit(int openTables) {
         long slot = table.head().peek().slot();
         long nowNanos = table.storage().platform().nanoTime();
         Duration period = slot == auditedSlot ? IDLE_AUDITS_APART.multipliedBy(1 + openTables / 10) : AUDITS_APART;
         if (slot >= 0 && nowNanos - auditedNanos >= period.toNanos()) {
-            auditedSlot = slot;
-            auditedNanos = nowNanos;
             round("audit", () -> {
                 table.head().auditAsUsual();
                 return true;
             });
+            // Only now, so that a request which wakes the table does not pass an audit that is under way.
+            auditedSlot = slot;
+            auditedNanos = nowNanos;
             ifLeading("catalog upkeep", leader -> {
                 table.binding().renewRecord();
+                return true;
+            });
+        }
+    }
+
+    /** Makes up for an audit that fell due while the table slept, so that no request is answered which that would have stopped. */
+    void auditAfterSleep(int openTables) {
+        if (hasSlept) {
+            LockWaits.await(auditing, "checking the log");
+            try {
+                if (hasSlept) {
+                    audit(openTables);
+                    hasSlept = false;
+                }
+            } finally {
+                auditing.unlock();
+            }
+        }
+    }
+
+    /** Whether it is waiting for something that no request will announce. Reads nothing. */
+    boolean mustStayAwake() {
+        Leader leader = currentLeader.current();
+        return UpkeepNeed.hasLeases(table.head().peek())
+                || (leader != null && leader.board().hasOffers())
+                || table.leadership().hasBeenStuckFor(Duration.ZERO)
+                || table.log().hasBeenSilentFor(Duration.ZERO);
+    }
+
+    void noteSleep() {
+        hasSlept = true;
+        activity.noteSleep();
+    }
+
+    /** For upkeep that is due. A stranger that has committed lately may be at work behind a partition. */
+    void leadIfAbandoned() {
+        TableState state = table.head().peek();
+        if (hasPeers
+                && state.exists()
+                && (state.sequencer() == null || table.nowMillis() - state.timeMillis() > ABANDONED_AFTER.toMillis())) {
+            takeOver(() -> router.takeOver(state));
+        }
+    }
+
+    /** Only between commits, and while none of its work would be lost. */
+    void handOverIfQuiet() {
+        if (leadersRounds.get() == 0
+                && !mustStayAwake()
+                && table.head().sinceLastMove().compareTo(QUIET_FOR_HANDOVER) >= 0) {
+            ifLeading("handover", leader -> {
+                rest("handover", HANDOVERS_APART);
+                router.handOver();
                 return true;
             });
         }
@@ -182,6 +252,13 @@ final class TableMaintenance {
     }
 
     void watch() {
+        takeOver(() -> {
+            watch.look();
+            table.takeover().renewIfUnmarked();
+        });
+    }
+
+    private void takeOver(Runnable attempt) {
         round("takeover", () -> {
             // The fences of many tables would use up the room that an operator has just made for one.
             if (table.head().peek().slot() == fullAtSlot && !Ballast.isRoomSpare(root)) {
@@ -189,8 +266,7 @@ final class TableMaintenance {
                 return false;
             }
             try {
-                watch.look();
-                table.takeover().renewIfUnmarked();
+                attempt.run();
                 return true;
             } catch (LedgerlineException e) {
                 if (StoreException.tellsOfFullStore(e)) {
@@ -243,12 +319,19 @@ final class TableMaintenance {
 
     private boolean ifLeading(String kind, Predicate<Leader> work) {
         Leader leader = currentLeader.current();
-        return leader != null && round(kind, () -> work.test(leader));
+        if (leader == null) {
+            return false;
+        }
+        leadersRounds.incrementAndGet();
+        try {
+            return round(kind, () -> work.test(leader));
+        } finally {
+            leadersRounds.decrementAndGet();
+        }
     }
 
     private boolean round(String kind, Supplier<Boolean> work) {
-        Long notBefore = notBeforeNanos.get(kind);
-        if (notBefore != null && table.storage().platform().nanoTime() - notBefore < 0) {
+        if (isResting(kind)) {
             return false;
         }
         try {
@@ -257,6 +340,9 @@ final class TableMaintenance {
             return false;
         } catch (RuntimeException e) {
             failedRounds.incrementAndGet();
+            if (currentLeader.current() != null) {
+                activity.noteUse();
+            }
             rest(kind, REST_AFTER_FAILURE);
             LOG.warn(
                     "The {} of {} failed: {}",
@@ -266,6 +352,11 @@ final class TableMaintenance {
                     e instanceof LedgerlineException ? null : e);
             return false;
         }
+    }
+
+    private boolean isResting(String kind) {
+        Long notBefore = notBeforeNanos.get(kind);
+        return notBefore != null && table.storage().platform().nanoTime() - notBefore < 0;
     }
 
     private void rest(String kind, Duration period) {

@@ -106,6 +106,18 @@ final class Cluster implements AutoCloseable {
         return node;
     }
 
+    /** Makes them members that know each other, and lets their one-way messages arrive. */
+    void meet(Node... members) {
+        for (int round = 0; round < 2; round++) {
+            clock.advance(Duration.ofSeconds(11));
+            for (Node member : members) {
+                member.complaintLink = Delivery::arrive;
+                member.ledger.members().tend();
+                member.ledger.members().greet();
+            }
+        }
+    }
+
     /** Where the table's log lies, with a closing slash. */
     String logFolder() {
         return TableFixture.logFolder(store.objects());

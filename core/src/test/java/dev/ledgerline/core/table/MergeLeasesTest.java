@@ -10,12 +10,9 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** Workers find an open merge, and keep their tasks. */
 class MergeLeasesTest {
@@ -85,29 +82,10 @@ class MergeLeasesTest {
         a.table().merges().open(FOR_WORKERS);
 
         assertThat(b.ledger.lease()).isEmpty();
-        int closed = b.ledger.tables().size() - b.ledger.openCount();
-        for (int visited = 0; visited < closed; visited += 5) {
-            b.ledger.findClosedMerges();
-        }
+        cluster.meet(a, b);
+        a.ledger.spreading().wakeFollowers(a.ledger.openTables().peek(TableFixture.NAME));
+        b.ledger.follow();
 
         assertThat(b.ledger.lease()).isPresent();
-    }
-
-    @Test
-    @Timeout(60)
-    void thatSearchRunsInTheBackground() throws InterruptedException {
-        crowd(a);
-        CountDownLatch searched = new CountDownLatch(1);
-        a.store.onEveryStep(step -> {
-            if (Thread.currentThread().getName().endsWith("closed-merges")) {
-                searched.countDown();
-            }
-        });
-
-        try (Maintenance unused = Maintenance.start(a.ledger)) {
-            do {
-                assertThat(a.ledger.lease()).isEmpty();
-            } while (!searched.await(50, TimeUnit.MILLISECONDS));
-        }
     }
 }

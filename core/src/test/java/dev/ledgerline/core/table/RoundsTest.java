@@ -20,7 +20,7 @@ class RoundsTest {
         List<String> begun = new CopyOnWriteArrayList<>();
         CompletableFuture<Void> hanging = new CompletableFuture<>();
         CompletableFuture<Void> freed = new CompletableFuture<>();
-        Rounds<String> rounds = new Rounds<>(nanos::get, table -> {
+        Rounds<String> rounds = new Rounds<>(nanos::get, table -> Duration.ZERO, table -> {
             begun.add(table);
             if (table.equals("a")) {
                 hanging.complete(null);
@@ -39,9 +39,31 @@ class RoundsTest {
     }
 
     @Test
+    void aQuietTableIsVisitedEverMoreSeldomAndAtOnceWhenItStirs() {
+        AtomicLong stirredNanos = new AtomicLong();
+        AtomicLong visits = new AtomicLong();
+        Rounds<String> rounds =
+                new Rounds<>(nanos::get, table -> Duration.ofNanos(nanos.get() - stirredNanos.get()), table -> {
+                    visits.incrementAndGet();
+                    return Duration.ofMillis(10);
+                });
+        for (int tick = 0; tick < 500; tick++) {
+            rounds.visit(List.of("a"));
+            nanos.addAndGet(10_000_000);
+        }
+        long before = visits.get();
+
+        stirredNanos.set(nanos.get());
+        rounds.visit(List.of("a"));
+
+        assertThat(before).isBetween(5L, 15L);
+        assertThat(visits).hasValue(before + 1);
+    }
+
+    @Test
     void eachTableRestsForAsLongAsItsWorkSaid() {
         List<String> begun = new ArrayList<>();
-        Rounds<String> rounds = new Rounds<>(nanos::get, table -> {
+        Rounds<String> rounds = new Rounds<>(nanos::get, table -> Duration.ZERO, table -> {
             begun.add(table);
             return Duration.ofNanos(TABLES.indexOf(table));
         });

@@ -64,7 +64,7 @@ class StoreFaultsTest {
 
         ledger.discover();
 
-        assertThat(ledger.openTables()).extracting(OpenTable::name).containsExactly(TableFixture.NAME);
+        assertThat(ledger.openTables().all()).extracting(OpenTable::name).containsExactly(TableFixture.NAME);
     }
 
     @Test

@@ -70,6 +70,30 @@ class BenchCommandTest {
     }
 
     @Test
+    void aCompanysTablesAreRightAfterAFailoverAndGetTheirUpkeep() throws IOException {
+        String report = product.output(
+                "bench",
+                "company",
+                "--files=10k",
+                "--columns=12",
+                "--tables=130",
+                "--busy=20",
+                "--busy-rate=20",
+                "--idle=10",
+                "--overdue=3",
+                "--idle-for=1s",
+                "--upkeep-within=150s",
+                "--warm-up=1s",
+                "--duration=2s",
+                "--writers=5",
+                "--merges=0",
+                "--coordinators=2",
+                "--scratch=" + folder);
+
+        assertThat(report).contains("Failover of", "3 of 3 overdue tables were cleaned", "0 problems");
+    }
+
+    @Test
     void theJobReportsOnACopyAndLeavesTheTableAndTheScratchDirectoryAsTheyWere() throws IOException {
         product.output("synth", "shipments", "--store", product.store(), "--files", "20k");
         List<Path> before = files(Path.of(product.store()));
