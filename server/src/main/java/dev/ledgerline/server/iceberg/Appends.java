@@ -1,12 +1,15 @@
 package dev.ledgerline.server.iceberg;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -19,10 +22,12 @@ import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.parquet.Pages;
 import dev.ledgerline.server.iceberg.Manifests.Added;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the appends of Iceberg's writers. They know no rule of the table's, so each file's footer is checked first. */
 record Appends(Resources resources, WaitingThreads readers) {
@@ -61,13 +66,22 @@ record Appends(Resources resources, WaitingThreads readers) {
                             .formatted(table.name(), TableProperties.ICEBERG_APPENDS));
         }
         try (ChangeBuilder builder = table.newChange()) {
-            Store folder = Stores.open(info.location());
+            // S3 without the disk cache, which is for metadata. Opening a directory would read the list of mounts.
+            Store own = table.folder();
+            Store folder = own.isRemote() ? Stores.open(info.location()) : own;
             Batches batches = new Batches(info, folder, builder);
             new Manifests(folder, info.definition().partitionColumns()).forEachAdded(request.snapshots(), batches::add);
             batches.flush();
             return builder.finish();
         }
     }
+
+    private record Add(
+            String path,
+            long size,
+            long modificationTime,
+            Map<String, @Nullable String> partitionValues,
+            RawValue stats) {}
 
     /** Reads the footers of some files side by side, and hands their entries on. */
     private final class Batches {
@@ -95,14 +109,30 @@ record Appends(Resources resources, WaitingThreads readers) {
         }
 
         void flush() {
-            String[] statistics = new String[files.size()];
-            readers.forEach(files.size(), i -> statistics[i] = admit(files.get(i)));
-            long nowMillis = System.currentTimeMillis();
-            for (int i = 0; i < statistics.length; i++) {
-                Added file = files.get(i);
-                builder.add(file.path(), file.size(), nowMillis, file.partitionValues(), statistics[i], true);
+            byte[][] actions = new byte[files.size()][];
+            if (folder.isRemote()) {
+                readers.forEach(files.size(), i -> actions[i] = actionOf(files.get(i)));
+            } else {
+                Arrays.setAll(actions, i -> actionOf(files.get(i)));
             }
+            // At once, since the builder sets up its parsers for each piece.
+            JsonBuffer lines = new JsonBuffer(1 << 10);
+            for (byte[] action : actions) {
+                lines.raw(action).raw('\n');
+            }
+            builder.feed(lines.array(), 0, lines.size());
             files.clear();
+        }
+
+        private byte[] actionOf(Added file) {
+            return Json.toBytes(Map.of(
+                    "add",
+                    new Add(
+                            file.path(),
+                            file.size(),
+                            System.currentTimeMillis(),
+                            file.partitionValues(),
+                            new RawValue(admit(file)))));
         }
 
         private String admit(Added file) {
