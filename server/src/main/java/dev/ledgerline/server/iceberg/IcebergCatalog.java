@@ -137,7 +137,9 @@ public final class IcebergCatalog {
 
     private void loadTable(Exchange exchange) {
         TableName name = TableName.parse(exchange.table());
-        int snapshots = "refs".equals(exchange.query().optionalText("snapshots"))
+        String listing = exchange.query().optionalText("snapshots");
+        // A Java writer refreshes before each commit, and does not say which list it wants.
+        int snapshots = "refs".equals(listing) || (listing == null && OwnSnapshot.of(exchange) != null)
                 ? TableMetadata.RECENT_SNAPSHOTS
                 : TableMetadata.ALL_SNAPSHOTS;
         exchange.runIn(lanes.tasks(), () -> {

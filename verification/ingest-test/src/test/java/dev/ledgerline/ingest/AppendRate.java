@@ -72,6 +72,8 @@ public final class AppendRate {
         List<Writer> writers = new ArrayList<>();
         while (writers.size() < Integer.parseInt(arguments[2])) {
             Table table = catalog(uri, warehouse).loadTable(name);
+            // Iceberg fails if two writers create it at once.
+            Files.createDirectories(Path.of(table.properties().getOrDefault("write.metadata.path", table.location())));
             writers.add(new Writer(table, writeFile(table)));
         }
         new AppendRate(TimeUnit.SECONDS.toNanos(Long.parseLong(arguments[4])))
