@@ -19,7 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.spark.Spark3Util;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.Trigger;
@@ -108,6 +111,29 @@ class SparkAppendTest extends StockSpark {
         stream(input, checkpoint);
 
         assertThat(same("SELECT id FROM streamed")).containsExactly("[0]", "[1]", "[2]", "[3]", "[4]");
+    }
+
+    @Test
+    void aWritersRefreshListsFewSnapshotsButEachStreamsMark() throws Exception {
+        Table table = Spark3Util.loadIcebergTable(spark, create("marked", PLAIN, ""));
+        table.newAppend()
+                .set("kafka.connect.offsets.control.group", "{\"0\":7}")
+                .commit();
+        table.newAppend()
+                .set("flink.job-id", "job")
+                .set("flink.max-committed-checkpoint-id", "3")
+                .commit();
+        for (int i = 0; i < 150; i++) {
+            allowAppends("marked", true);
+        }
+        table.refresh();
+
+        assertThat(SnapshotUtil.currentAncestors(table))
+                .hasSize(102)
+                .map(Snapshot::summary)
+                .endsWith(
+                        Map.of("flink.job-id", "job", "flink.max-committed-checkpoint-id", "3"),
+                        Map.of("kafka.connect.offsets.control.group", "{\"0\":7}"));
     }
 
     @Test

@@ -72,13 +72,20 @@ final class FlinkJob {
 
     private static Configuration settings(Path checkpoints) throws IOException {
         Map<String, String> settings = new HashMap<>(Map.of(
-                "execution.checkpointing.interval", "500ms",
+                "execution.checkpointing.interval",
+                "1s",
+                "execution.checkpointing.min-pause",
+                "1s",
                 "execution.checkpointing.dir",
-                        Files.createDirectories(checkpoints).toUri().toString(),
-                "execution.checkpointing.externalized-checkpoint-retention", "RETAIN_ON_CANCELLATION",
-                "restart-strategy.type", "fixed-delay",
-                "restart-strategy.fixed-delay.attempts", "1000",
-                "rest.bind-port", "0"));
+                Files.createDirectories(checkpoints).toUri().toString(),
+                "execution.checkpointing.externalized-checkpoint-retention",
+                "RETAIN_ON_CANCELLATION",
+                "restart-strategy.type",
+                "fixed-delay",
+                "restart-strategy.fixed-delay.attempts",
+                "1000",
+                "rest.bind-port",
+                "0"));
         List.of("rest.bind-address", "rest.address", "jobmanager.bind-host", "taskmanager.bind-host")
                 .forEach(name -> settings.put(name, "127.0.0.1"));
         newestIn(checkpoints).ifPresent(newest -> settings.put("execution.state-recovery.path", newest.toString()));

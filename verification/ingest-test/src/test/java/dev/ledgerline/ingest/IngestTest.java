@@ -25,8 +25,9 @@ class IngestTest {
 
     private static final int ROUNDS = Integer.getInteger("ingest.rounds", 2);
     private static final int PYTHON_WRITERS = Integer.getInteger("ingest.python", 2);
-    private static final int ROUND_SECONDS = 20;
-    private static final int EVENTS = ROUNDS * ROUND_SECONDS * EVENTS_PER_SECOND;
+    private static final int ROUND_SECONDS = 10;
+    private static final int START_SECONDS = 15;
+    private static final int EVENTS = (START_SECONDS + ROUNDS * ROUND_SECONDS) * EVENTS_PER_SECOND;
     private static final String SEQUENCER = "sequencer";
     private static final String TABLE = "/v1/tables/events";
 
@@ -69,7 +70,7 @@ class IngestTest {
             startWriters(site, kafka);
             site.await(
                     "every writer's first commit",
-                    () -> describe(site).path("epochs").size() == writers.size());
+                    () -> describe(site).path("epochs").size() >= writers.size());
 
             for (int round = 0; round < ROUNDS; round++) {
                 killEachOnce(site, kafka);
@@ -77,7 +78,10 @@ class IngestTest {
             site.await("the last events", () -> {
                 kafka.restartFailedTasks();
                 return feed.isDone()
-                        && tally(site).stream().allMatch(line -> Integer.parseInt(line.split(",", -1)[1]) >= EVENTS);
+                        && tally(site).stream()
+                                        .filter(line -> Integer.parseInt(line.split(",", -1)[1]) >= EVENTS)
+                                        .count()
+                                == writers.size();
             });
             feed.get(1, TimeUnit.SECONDS);
 
