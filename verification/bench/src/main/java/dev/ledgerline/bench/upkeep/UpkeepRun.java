@@ -148,12 +148,11 @@ public final class UpkeepRun {
                 actors.add(threads.run(() -> correct("delete", corrections::delete)));
                 actors.add(threads.run(() -> correct("merge kept open for 1 s", corrections::plan)));
             }
-            while (!actors.isEmpty()) {
+            for (boolean isOver = false; !isOver; ) {
                 auditor.catchUp();
                 Threads.sleep(POLL);
-                List<Future<?>> done = actors.stream().filter(Future::isDone).toList();
-                done.forEach(Threads::await);
-                actors.removeAll(done);
+                isOver = actors.stream().allMatch(Future::isDone);
+                actors.stream().filter(Future::isDone).forEach(Threads::await);
             }
             Lines.print(
                     out,
