@@ -21,7 +21,10 @@ final class Latencies {
     private long medianNanos = FIRST_GUESS_NANOS;
     private long p95Nanos = FIRST_GUESS_NANOS;
 
-    /** Follows the groups' medians down quickly and up slowly, so that an overload does not soon become usual. */
+    /**
+     * Follows the median down quickly and up slowly, so that an overload does not soon become usual. Following each group's
+     * would have it settle on the luckiest, beside which ordinary groups seem slow.
+     */
     private long usualNanos;
 
     /** Returns whether this call ends a group that was much slower than usual. */
@@ -38,8 +41,8 @@ final class Latencies {
         usualNanos = count == GROUP
                 ? latest
                 : usualNanos
-                        + (Math.min(latest, 2 * usualNanos + NOISE_NANOS) - usualNanos)
-                                / (latest < usualNanos ? 4 : 128);
+                        + (Math.min(medianNanos, 2 * usualNanos + NOISE_NANOS) - usualNanos)
+                                / (medianNanos < usualNanos ? 4 : 128);
         return latest > 2 * usualNanos + NOISE_NANOS;
     }
 
