@@ -53,6 +53,7 @@ class StatusPageTest {
         try (Served served = new Served(folder)) {
             browser.get(served.url());
             await("there are no tables", () -> text("tables").contains("None yet"));
+            await("it is a ready member", () -> text("members").contains(served.url() + "Ready"));
 
             String table = served.create("shipments");
             served.commit(table, adds(0, 1_200));

@@ -30,6 +30,9 @@ public final class CachedObject {
     /** An object that has cost this many small requests is worth its blocks, while they push nothing off the disk. */
     private static final int RANGES_BEFORE_BLOCKS = 256;
 
+    /** So many between two calls of {@link #keepShare} cost more than a copy does. */
+    private static final int LOANS_BEFORE_COPY = 128;
+
     /** A reader that skips no more than this counts as sequential. */
     private static final int SHORT_STEP_BYTES = 16 << 10;
 
@@ -58,6 +61,10 @@ public final class CachedObject {
     private volatile boolean retired;
     private volatile boolean hasBorrowed;
     private volatile boolean wasLacking;
+    private final AtomicInteger recentLoans = new AtomicInteger();
+
+    /** Whether it is kept here for its readers' sake, and not as an owner's copy. */
+    private volatile boolean isPinned;
 
     /** What {@link #read} borrowed last. A race only spoils a guess. */
     private Span lastBorrowed = new Span(0, 0);
@@ -192,6 +199,7 @@ public final class CachedObject {
     void noteBorrowing(boolean found) {
         if (found) {
             hasBorrowed = true;
+            recentLoans.addAndGet(IoClass.current().isBackground() ? 0 : 1);
         } else if (!IoClass.current().isBackground()) {
             wasLacking = true;
         }
@@ -263,18 +271,21 @@ public final class CachedObject {
 
     /**
      * Like {@link #keep}, for a large object, of which only its owners keep the {@code wanted} spans. The other members keep
-     * the {@code outline} among them. Returns false if there was no room for the first owner's copy, or for the outline.
+     * the {@code outline} among them, unless they read it often and have room. Returns false if there was no room for the first owner's copy, or for the outline.
      */
     public boolean keepShare(Share share, Supplier<List<Span>> wanted, Supplier<List<Span>> outline) {
         int rank = sharing.owners().rankOf(key);
+        int heldAs = Math.min(rank, LocalDisk.RANKS - 1);
         LocalCopy main = kept.main();
         if (main != null) {
-            main.file().setRank(rank);
+            main.file().setRank(isPinned ? heldAs : rank);
             return true;
         }
-        if (rank < share.copies || (share.copies == LocalDisk.RANKS && isNeglected(wanted))) {
+        isPinned = share.copies == LocalDisk.RANKS
+                && rank >= share.copies
+                && (recentLoans.getAndSet(0) >= LOANS_BEFORE_COPY || isNeglected(wanted));
+        if (rank < share.copies || isPinned) {
             List<Span> spans = wanted.get();
-            int heldAs = Math.min(rank, LocalDisk.RANKS - 1);
             if (cache.disk.canHold(bytesOf(spans) + (rank == 0 ? share.headroomBytes : 0), heldAs)
                     && copy(
                             share.owner,

@@ -6,6 +6,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A copy of a store lists the original's coordinators, but the original lists none of the copy's. So a process
  * counts as a member only once it has answered a greeting, which it does only for those that it finds in its own store.
+ * One that it has failed to find stays a stranger, even if the copy is later copied back.
  */
 public final class Members {
     /** How long a greeting waits for its answer. */
@@ -34,6 +36,8 @@ public final class Members {
 
     /** One that is struck off while it lives puts itself back. */
     private static final Duration STRIKE_OFF_AFTER = Duration.ofMinutes(10);
+
+    private static final int MOST_UNLISTED = 1024;
 
     /** Reaches {@link #answer} in another process. */
     public interface Line {
@@ -78,8 +82,12 @@ public final class Members {
     /** Kept when their entries vanish, as in a store that is set back. */
     private final Map<Long, Other> others = new ConcurrentSkipListMap<>();
 
+    /** The latest processes that are not among the {@link #others}, and whether each is a stranger. Guarded by this. */
+    private final Map<Long, Boolean> unlisted = new LinkedHashMap<>();
+
     private volatile @Nullable Long listedNanos;
     private volatile boolean hasJoined;
+    private volatile boolean isListed;
     private volatile boolean isReady = true;
     private volatile boolean isWarm;
     private volatile DiskUse diskUse = DiskUse.NONE;
@@ -155,7 +163,27 @@ public final class Members {
 
     /** Answers a greeting. */
     public Optional<Report> answer(long asked, long asker) {
-        return accepts(asked, asker) ? Optional.of(self().report()) : Optional.empty();
+        try {
+            if (asked == id && !find(asker)) {
+                noteUnlisted(asker, true);
+            } else if (asked == id && !isStranger(asker)) {
+                return Optional.of(self().report());
+            }
+        } catch (StoreException e) {
+            LOG.debug("A greeting goes unanswered: {}", e.detail());
+        }
+        return Optional.empty();
+    }
+
+    private synchronized void noteUnlisted(long other, boolean isStranger) {
+        unlisted.putIfAbsent(other, isStranger);
+        if (unlisted.size() > MOST_UNLISTED) {
+            unlisted.remove(unlisted.keySet().iterator().next());
+        }
+    }
+
+    private synchronized boolean isStranger(long other) {
+        return unlisted.getOrDefault(other, false);
     }
 
     /** Whether this is the process that was meant, on the asker's store. Asks the store until it has found the asker. */
@@ -199,7 +227,8 @@ public final class Members {
 
     private synchronized boolean beginGreeting(Other other) {
         long nowNanos = platform.nanoTime();
-        if (other.isBeingGreeted || nowNanos - other.nextGreetingNanos < 0) {
+        boolean wouldSeemStrange = !isListed && other.report == null;
+        if (wouldSeemStrange || other.isBeingGreeted || nowNanos - other.nextGreetingNanos < 0) {
             return false;
         }
         other.isBeingGreeted = true;
@@ -209,7 +238,7 @@ public final class Members {
 
     private synchronized void endGreeting(Other other, @Nullable Report report) {
         other.isBeingGreeted = false;
-        if (report != null) {
+        if (report != null && !isStranger(other.listed.id)) {
             other.report = report;
             other.silentSinceNanos = null;
             other.missedRollCall = false;
@@ -256,6 +285,7 @@ public final class Members {
 
     private synchronized void forget(Other other) {
         others.remove(other.listed.id);
+        noteUnlisted(other.listed.id, false);
         all = null;
     }
 
@@ -264,6 +294,7 @@ public final class Members {
             join();
         }
         List<Long> ids = roster.ids();
+        isListed = ids.contains(id);
         ids.forEach(this::find);
         return ids;
     }
@@ -281,7 +312,10 @@ public final class Members {
     }
 
     private void join() {
-        quietly(() -> roster.add(id, address.get()));
+        quietly(() -> {
+            roster.add(id, address.get());
+            isListed = true;
+        });
         hasJoined = true;
     }
 

@@ -17,13 +17,16 @@ import org.roaringbitmap.RunContainer;
 /**
  * Asks a bitmap where it is stored, with small reads. The store has one checksum for the whole object, so this
  * remembers one for each slice of an object that has been read whole and found sound, and where each container of
- * 65,536 rows lies. That takes a hundredth of a dense bitmap's memory. Immutable.
+ * 65,536 rows lies. That takes a hundredth of a dense bitmap's memory. Thread-safe.
  */
 final class BitmapSlices implements SavedRows {
     static final int SLICE_BYTES = 512;
 
     /** Reading a slice for each of more rows costs as much as reading their whole container. */
     private static final int FEW_ROWS = 4;
+
+    /** A smaller bitmap is in slices only where memory is short. */
+    private static final int LARGE_BYTES = 1 << 20;
 
     /** The stored object, or a copy of it. */
     interface Source {
@@ -48,11 +51,18 @@ final class BitmapSlices implements SavedRows {
     /** Where each container begins, and then where the last one ends. */
     private final int[] offsets;
 
+    /**
+     * The rows of a large bitmap that were last asked about, since the files without a statistic are in every plan on its
+     * column. By a hash of the row: one more than the row, negated if it is dead. A race only loses an entry.
+     */
+    private final int[] known;
+
     private BitmapSlices(byte[] object, RoaringBitmap rows, Source source) {
         this.source = source;
         this.objectBytes = object.length;
         this.sums = new int[(object.length + SLICE_BYTES - 1) / SLICE_BYTES];
         Arrays.setAll(sums, slice -> checksum(object, slice * SLICE_BYTES));
+        this.known = new int[object.length < LARGE_BYTES ? 0 : 2 * sums.length];
         int containers = rows.getContainerCount();
         this.keys = new char[containers];
         this.kinds = new Kind[containers];
@@ -112,14 +122,32 @@ final class BitmapSlices implements SavedRows {
         Container found = new ArrayContainer();
         for (CharIterator each = asked.getCharIterator(); each.hasNext(); ) {
             char row = each.next();
-            ByteBuffer stored = read(offsets[i] + row / Byte.SIZE, 1);
-            if (stored == null) {
+            Boolean isDead = isDead(i, row);
+            if (isDead == null) {
                 return null;
-            } else if ((stored.get() >> (row % Byte.SIZE) & 1) != 0) {
+            } else if (isDead) {
                 found = found.add(row);
             }
         }
         return found;
+    }
+
+    private @Nullable Boolean isDead(int container, char row) {
+        int tag = (keys[container] << Character.SIZE | row) + 1;
+        int slot = (int) ((Integer.toUnsignedLong(tag * 0x9E3779B9) * known.length) >>> Integer.SIZE);
+        int entry = known.length == 0 ? 0 : known[slot];
+        if (Math.abs(entry) == tag) {
+            return entry < 0;
+        }
+        ByteBuffer stored = read(offsets[container] + row / Byte.SIZE, 1);
+        if (stored == null) {
+            return null;
+        }
+        boolean isDead = (stored.get() >> (row % Byte.SIZE) & 1) != 0;
+        if (known.length > 0) {
+            known[slot] = isDead ? -tag : tag;
+        }
+        return isDead;
     }
 
     private int storedBytes(int i) {
@@ -171,6 +199,6 @@ final class BitmapSlices implements SavedRows {
 
     @Override
     public long retainedBytes() {
-        return 512 + 4L * sums.length + 14L * keys.length;
+        return 512 + 4L * (sums.length + known.length) + 14L * keys.length;
     }
 }

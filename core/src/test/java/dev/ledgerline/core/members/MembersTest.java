@@ -86,6 +86,11 @@ class MembersTest {
 
         assertThat(original.all()).containsExactly(original.self());
         assertThat(stranger.all()).containsExactly(stranger.self());
+
+        copy.list("", "", 100).forEach(name -> store.create(name, ByteBuffer.wrap(copy.read(name))));
+        pass(Duration.ofMinutes(1));
+        assertThat(original.all()).as("after the copy is copied back").containsExactly(original.self());
+        assertThat(stranger.all()).containsExactly(stranger.self());
     }
 
     @Test

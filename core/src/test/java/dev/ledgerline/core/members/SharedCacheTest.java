@@ -249,6 +249,23 @@ class SharedCacheTest {
     }
 
     @Test
+    void anObjectThatIsBorrowedFromAllTheTimeIsCopied() {
+        Node reader = startFilled(8, AMPLE, 3).get(0);
+        int[] foreign = IntStream.range(0, OBJECTS)
+                .filter(i -> !reader.object(i).isKept())
+                .limit(2)
+                .toArray();
+        for (int offset = OBJECT_BYTES - 10; offset > 1_000; offset -= 200) {
+            reader.object(foreign[0]).read(offset, new byte[10], 0, 10);
+        }
+        reader.assertReads(foreign[1]);
+        reader.fill(3);
+
+        assertThat(reader.object(foreign[0]).isKept()).isTrue();
+        assertThat(reader.object(foreign[1]).isKept()).isFalse();
+    }
+
+    @Test
     void aReadOfWhatTheStoreHoldsAsksNoMember() {
         Node reader = startFilled(3, AMPLE, 1).get(0);
         reader.calls = 0;

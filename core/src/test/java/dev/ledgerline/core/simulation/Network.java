@@ -1,17 +1,20 @@
 package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cache.Owners;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.members.Report;
+import dev.ledgerline.core.members.Shares;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Ledger;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +36,7 @@ final class Network {
     private final World world;
     private final Scheduler scheduler;
     private final Map<String, Coordinator> coordinators = new TreeMap<>();
+    private final IdentityHashMap<Ledger, Shares> shares = new IdentityHashMap<>();
     private final Set<List<String>> cutLinks = new HashSet<>();
 
     record Coordinator(Machine machine, Ledger ledger) {}
@@ -57,6 +61,8 @@ final class Network {
         }
         Ledger ledger =
                 new Ledger(Stores.layered(machine.store, machine.resources), machine.resources, peersOf(machine));
+        shares.put(
+                ledger, Shares.attach(ledger.members(), ledger.store(), machine.resources.disk(), lendersOf(machine)));
         Coordinator replaced = coordinators.put(address, new Coordinator(machine, ledger));
         if (replaced != null) {
             replaced.machine.crash();
@@ -180,6 +186,24 @@ final class Network {
                 return answers(machine, coordinators.get(address), sequencing(table));
             }
         };
+    }
+
+    private Shares.Line lendersOf(Machine borrower) {
+        return (address, asked, asker, request, isUrgent) -> send(borrower, address, Owners.TIMEOUT, ledger -> {
+            Shares lender = shares.get(ledger);
+            byte[] reply = lender.lend(asked, asker, request);
+            if (reply.length > request.length) {
+                boolean agree = lender.addresses()
+                        .equals(shares.get(coordinators.get(borrower.address).ledger)
+                                .addresses());
+                world.truth.count(agree ? "range lent" : "range lent amid disagreement");
+            }
+            if (reply.length > 0 && world.faults.strikes()) {
+                world.truth.count("lent range damaged");
+                reply[world.random.nextInt(reply.length)] ^= 1;
+            }
+            return reply;
+        });
     }
 
     /** A call that the caller does not wait for. */

@@ -39,6 +39,7 @@ class SimulationTest {
                     .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
+                    .containsKeys("range lent", "range lent amid disagreement")
                     .containsKeys(
                             "marker lost",
                             "outsider served",

@@ -56,6 +56,22 @@ class BitmapSlicesTest {
     }
 
     @Test
+    void rowsOfALargeBitmapThatEveryPlanAsksAboutAreSeldomReadAgain() {
+        Random random = new Random(1);
+        RoaringBitmap dead = dense(random, 160);
+        BitmapSlices slices = slices(Envelope.DEAD_ROWS.seal(dead), dead);
+        int[] always = random.ints(100, 0, 160 * CONTAINER_ROWS).toArray();
+
+        for (int plan = 0; plan < 100; plan++) {
+            RoaringBitmap asked = RoaringBitmap.bitmapOf(always);
+            random.ints(10, 0, 160 * CONTAINER_ROWS).forEach(asked::add);
+            assertThat(slices.among(asked)).isEqualTo(RoaringBitmap.and(dead, asked));
+        }
+
+        assertThat(reads).hasSizeLessThan(100 * 20);
+    }
+
+    @Test
     void manyRowsTakeOneReadForEachContainerThatHasDeadRows() {
         RoaringBitmap dead = dense(new Random(1), 100);
         BitmapSlices slices = slices(Envelope.DEAD_ROWS.seal(dead), dead);

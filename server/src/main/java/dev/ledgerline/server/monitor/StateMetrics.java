@@ -55,7 +55,10 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                 gauge("spill_bytes", "Local disk held by sorts and merges.", only(disk.spillBytes())),
                 gauge("disk_cache_bytes", "Local disk held by caches, which give way.", only(disk.cacheBytes())),
                 gauge("disk_held_bytes", "Of those, paths and indexes of live runs.", only(disk.heldBytes())),
-gauge("disk_share_bytes", "Of those, all but extra copies of other members' shares.", only(disk.shareBytes())),
+                gauge(
+                        "disk_share_bytes",
+                        "Of those, all but extra copies of other members' shares.",
+                        only(disk.shareBytes())),
                 gauge(
                         "indexing",
                         "1 while column indexes are built.",

@@ -7,9 +7,11 @@ import { draw } from "./chart.js";
  * @typedef {{millis: number, residentBytes: number, memory: Record<string, number>, commits: Latency,
  *   plans: Latency}} Sample
  * @typedef {{name: string, places: number, running: number, waiting: number}} Lane
+ * @typedef {{url: string, alive: boolean, ready: boolean, disk: {shareBytes: number, heldBytes: number,
+ *   usedBytes: number, capBytes: number, fetchedBytes: number, borrowedBytes: number}}} Member
  * @typedef {{url: string, store: string, started: string, budgetBytes: number, residentLimitBytes: number,
  *   peakResidentBytes: number, diskBytes: number, spillCapBytes: number, connections: number, lanes: Lane[],
- *   samples: Sample[]}} Status
+ *   members: Member[], samples: Sample[]}} Status
  * @typedef {{version: number, liveFiles: number, removalRecords: number, runs: number, lastCheckpoint: number,
  *   sequencer: string}} Table
  * @typedef {{uncountedFiles: number, bytes: number, smallFiles: number, backlogFiles: number}} Upkeep
@@ -56,11 +58,26 @@ async function showProcess() {
   byId("lanes").replaceChildren(
     ...status.lanes.map((lane) => figure(lane.name, `${lane.running} of ${lane.places}`, `${lane.waiting} waiting`)),
   );
+  byId("members").replaceChildren(...status.members.map(memberRow));
   const times = samples.map((sample) => sample.millis);
   drawMemory(times, status);
   drawLatency("commits", times, samples);
   drawLatency("plans", times, samples);
   byId("status").hidden = false;
+}
+
+/** @param {Member} member */
+function memberRow({ url, alive, ready, disk }) {
+  const sizes = [disk.shareBytes, Math.max(0, disk.heldBytes - disk.shareBytes), disk.fetchedBytes, disk.borrowedBytes];
+  const bar = Object.assign(node("progress", ""), { max: disk.capBytes, value: disk.usedBytes });
+  return node(
+    "tr",
+    "",
+    node("td", "", url),
+    node("td", "", ready ? "Ready" : alive ? "Not ready" : "No answer"),
+    ...sizes.map((size) => node("td", "number", bytes(size))),
+    node("td", "", bar, `${bytes(disk.usedBytes)} of ${bytes(disk.capBytes)}`),
+  );
 }
 
 /**

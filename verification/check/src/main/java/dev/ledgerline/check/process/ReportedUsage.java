@@ -4,9 +4,12 @@ import dev.ledgerline.check.history.Event.Reached;
 import dev.ledgerline.check.history.Event.Usage;
 import dev.ledgerline.check.history.Recorder;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The memory and disk of a coordinator, as its own metrics give them. Used by one thread. */
 public final class ReportedUsage {
+    private static final Pattern SILENT_MEMBER = Pattern.compile("(?m)^ledgerline_member_alive\\{.*} 0");
+
     private final String url;
     private final String token;
     private final Recorder recorder;
@@ -25,6 +28,12 @@ public final class ReportedUsage {
         peakDiskBytes = Math.max(peakDiskBytes, gauge(metrics, "spill_bytes") + gauge(metrics, "disk_cache_bytes"));
         if (gauge(metrics, "spill_bytes") > 0) {
             recorder.add(new Reached("spill"));
+        }
+        if (gauge(metrics, "borrowed_bytes_total") > 0) {
+            recorder.add(new Reached("reads from another member's disk"));
+        }
+        if (SILENT_MEMBER.matcher(metrics).find()) {
+            recorder.add(new Reached("a member left out by another"));
         }
         if (metrics.contains("\"peerSlots\"")) {
             recorder.add(new Reached("followers asking the sequencer"));
