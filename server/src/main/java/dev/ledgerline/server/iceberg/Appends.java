@@ -6,6 +6,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableProperties;
@@ -38,7 +39,7 @@ record Appends(Resources resources, WaitingThreads readers) {
     }
 
     /** Returns a version that holds the request's rows. */
-    long commit(Table table, AppendRequest request) {
+    long commit(Table table, AppendRequest request, Sender sender) {
         TableInfo info = table.describe(At.newest());
         if (request.tableUuid() != null && !request.tableUuid().equalsIgnoreCase(TableMetadata.uuidOf(info))) {
             throw LedgerlineException.conflict(
@@ -53,7 +54,8 @@ record Appends(Resources resources, WaitingThreads readers) {
             }
             return info.version();
         }
-        CommitOptions options = CommitOptions.NONE.withIdempotencyKey(request.key());
+        CommitOptions options =
+                CommitOptions.NONE.withIdempotencyKey(request.key()).withSender(sender);
         return table.appendStock(() -> read(table, info, request), options, request.toAppend())
                 .version();
     }

@@ -52,7 +52,8 @@ public final class IcebergCatalog {
         this.appends = new Appends(resources, footerReaders(lanes));
         ScanPlanning planning = new ScanPlanning(ledger, resources, footerReaders(lanes), lanes);
         String paging = "pageToken&pageSize";
-        routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config));
+        routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config)
+                .forAnyTable());
         add("icebergListNamespaces", "GET", NAMESPACES + "?parent&" + paging, this::listNamespaces);
         add("icebergLoadNamespace", "GET", NAMESPACES + "/{namespace}", this::loadNamespace);
         add("icebergListTables", "GET", TABLES + "?" + paging, this::listTables);
@@ -61,7 +62,7 @@ public final class IcebergCatalog {
         add("icebergTableExists", "HEAD", TABLE, this::tableExists);
         add("icebergPlan", "POST", TABLE + "/plan", planning::plan);
         add("icebergFetchTasks", "POST", TABLE + "/tasks", planning::fetchTasks);
-        add("icebergUpdateTable", "POST", TABLE, Role.WRITE, this::updateTable);
+        add("icebergUpdateTable", "POST", TABLE, Role.APPEND, this::updateTable);
         // Advertised, so that a writer is told why and not merely that an endpoint is missing.
         add("icebergCreateNamespace", "POST", NAMESPACES, IcebergCatalog::refuseWrite);
         add("icebergDropNamespace", "DELETE", NAMESPACES + "/{namespace}", IcebergCatalog::refuseWrite);
@@ -88,10 +89,11 @@ public final class IcebergCatalog {
     }
 
     private void add(String name, String method, String pathAndQuery, Role role, Consumer<Exchange> action) {
-        routes.add(Route.of(name, method + " " + ROOT + "/v1" + pathAndQuery, role, exchange -> {
+        Route route = Route.of(name, method + " " + ROOT + "/v1" + pathAndQuery, role, exchange -> {
             requireOurs(exchange.path().optionalText("namespace"));
             action.accept(exchange);
-        }));
+        });
+        routes.add(method.equals("GET") && !pathAndQuery.startsWith(TABLE) ? route.forAnyTable() : route);
         endpoints.add(method + " /v1/{prefix}" + pathAndQuery.split("\\?", 2)[0]);
     }
 
@@ -122,7 +124,9 @@ public final class IcebergCatalog {
     private void listTables(Exchange exchange) {
         exchange.runIn(lanes.reads(), () -> {
             List<Object> identifiers = new ArrayList<>();
-            ledger.tables().forEach(name -> identifiers.add(Map.of("namespace", List.of(NAMESPACE), "name", name)));
+            ledger.tables().stream()
+                    .filter(exchange.access()::covers)
+                    .forEach(name -> identifiers.add(Map.of("namespace", List.of(NAMESPACE), "name", name)));
             exchange.sendJson(200, Map.of("identifiers", identifiers));
         });
     }
@@ -169,7 +173,9 @@ public final class IcebergCatalog {
             }
             AppendRequest request = AppendRequest.of(body);
             Table table = name.open(ledger, exchange);
-            OwnSnapshot own = new OwnSnapshot(request.head(), appends.commit(table, request));
+            OwnSnapshot own = new OwnSnapshot(
+                    request.head(),
+                    appends.commit(table, request, exchange.access().sender()));
             own.remember(exchange, LoadedVersion.pathOf(exchange, OUR_TABLES));
             MarkedVersion version = table.describeWithMarks(At.newest());
             LoadedVersion.remember(exchange, OUR_TABLES, version.info());
