@@ -38,4 +38,6 @@ row commands accepts that status from `optimize` only with that message, and onl
 
 Files whose commits have expired come first, which is right, and by path among themselves, which may not be.
 
+A table with [automatic upkeep](automatic-upkeep.md) has merges wait for the last step instead.
+
 **Tests** `OptimizeTest`.
