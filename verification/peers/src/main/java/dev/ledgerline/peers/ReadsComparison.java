@@ -133,7 +133,7 @@ final class ReadsComparison implements Callable<Integer> {
                 workspace,
                 RowsComparison.location(workspace),
                 Integer.toString(tasks),
-                String.join(",", cluster.urls()));
+                cluster.urls());
         return new RowsEngine.Remote(
                 workspace.start(command.redirectError(ProcessBuilder.Redirect.INHERIT)), Duration.ofMinutes(30));
     }
