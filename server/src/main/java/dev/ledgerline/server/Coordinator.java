@@ -127,7 +127,7 @@ public final class Coordinator implements AutoCloseable {
         ticker.every(Readiness.TICK, readiness::tick);
         ticker.every(Duration.ofMillis(50), watch::poll);
         ticker.every(Monitor.SAMPLE_PERIOD, monitor::sample);
-        ticker.every(Duration.ofSeconds(1), () -> rates.sample(ledger.status()));
+        ticker.every(Duration.ofSeconds(1), () -> rates.sample(ledger.statusOfAwake()));
         if (tokens != null) {
             ticker.every(Duration.ofSeconds(1), tokens::reload);
         }

@@ -28,6 +28,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -227,7 +228,16 @@ public final class Ledger implements AutoCloseable {
 
     /** What this process last knew of each open table. Reads nothing. */
     public List<TableStatus> status() {
-        return tables.all().stream()
+        return statusOf(tables.all());
+    }
+
+    /** The same for the tables that are in use. */
+    public List<TableStatus> statusOfAwake() {
+        return statusOf(tables.awake());
+    }
+
+    private static List<TableStatus> statusOf(Collection<OpenTable> tables) {
+        return tables.stream()
                 .filter(table -> table.log().head().peek().exists())
                 .map(table -> table.maintenance().status())
                 .toList();

@@ -43,9 +43,6 @@ public final class Maintenance implements AutoCloseable {
     /** The further threads of a kind only matter while the first is held up. */
     private static final Duration SHORTEST_HELPER_PAUSE = Duration.ofMillis(250);
 
-    /** With more tables awake than these, the quiet ones are visited less often. */
-    private static final int FEW_TABLES = 16;
-
     private final CountDownLatch stop = new CountDownLatch(1);
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final Ledger ledger;
@@ -67,10 +64,7 @@ public final class Maintenance implements AutoCloseable {
         this.tables = ledger.openTables();
         this.takeovers = new Semaphore(ledger.resources().io().mostCalls() / 2);
         this.following = punctual("follow", FOLLOW_EVERY, this::follow);
-        this.watching = punctual("watch", WATCH_EVERY, table -> {
-            table.maintenance().watch();
-            return WATCH_EVERY;
-        });
+        this.watching = punctual("watch", WATCH_EVERY, this::watch);
         this.kinds = List.of(
                 whileDue("checkpoint", 4, Duration.ofMillis(10), TableMaintenance::checkpoint),
                 whileDue("compact-small", 2, Duration.ofMillis(100), maintenance -> maintenance.compact(Size.SMALL)),
@@ -161,7 +155,8 @@ public final class Maintenance implements AutoCloseable {
                     Duration pause = tablesStaffed == 0
                             ? kind.pause
                             : Collections.max(List.of(kind.pause, SHORTEST_HELPER_PAUSE));
-                    loop(kind.name, pause, () -> kind.rounds.visit(tables.awake()));
+                    Itinerary itinerary = new Itinerary(tables, platform);
+                    loop(kind.name, pause, () -> kind.rounds.visit(itinerary.next()));
                 }
             }
         }
@@ -185,6 +180,15 @@ public final class Maintenance implements AutoCloseable {
                 takeovers.release();
             });
         }
+    }
+
+    /** Among many tables, a small one that is only read needs no sequencer. The schedule finds it one for its upkeep. */
+    private Duration watch(OpenTable table) {
+        TableState state = table.log().head().peek();
+        if (state.sequencer() != null || tables.areFewAwake() || table.isLarge() || UpkeepNeed.hasLeases(state)) {
+            table.maintenance().watch();
+        }
+        return WATCH_EVERY;
     }
 
     private Duration spread(OpenTable table) {
@@ -235,7 +239,7 @@ public final class Maintenance implements AutoCloseable {
     }
 
     private Duration quietTime(OpenTable table) {
-        return tables.awakeCount() > FEW_TABLES ? table.activity().quietTime() : Duration.ZERO;
+        return tables.areFewAwake() ? Duration.ZERO : table.activity().quietTime();
     }
 
     /** For work that looks out for what other processes do, however quiet the table is here. */

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenTables {
     private static final int PART_OF_CACHE = 3;
+    private static final int FEW = 16;
 
     /** However large they are, so that one large table and a few others do not close each other in turn. */
     private static final int ALWAYS_OPEN = 4;
@@ -77,6 +78,8 @@ final class OpenTables {
             .executor(Runnable::run)
             .<String, OpenTable>build()
             .asMap();
+
+    private volatile List<String> liveliest = List.of();
 
     // Guarded by this.
     private final Deque<String> latest = new ArrayDeque<>();
@@ -123,6 +126,16 @@ final class OpenTables {
 
     int awakeCount() {
         return awake.size();
+    }
+
+    /** Whether they are so few that each can have all the attention that one alone would get. */
+    boolean areFewAwake() {
+        return awakeCount() <= FEW;
+    }
+
+    /** The few that had been quiet for the shortest time at the last {@link #fit}. */
+    List<OpenTable> liveliest() {
+        return liveliest.stream().map(awake::get).filter(Objects::nonNull).toList();
     }
 
     boolean isAwake(String name) {
@@ -276,6 +289,12 @@ final class OpenTables {
     /** Measures the tables that are awake, and closes what no longer fits. To be called a few times a second. */
     synchronized void fit() {
         awake.values().forEach(this::forgetIfEnded);
+        liveliest = awake.values().stream()
+                .map(table -> new Idle(table, table.activity().quietTime().toNanos()))
+                .sorted(Comparator.comparingLong(Idle::nanos))
+                .limit(FEW)
+                .map(idle -> idle.table.name())
+                .toList();
         awake.keySet().forEach(name -> measure(Objects.requireNonNull(usages.get(name))));
         settle();
     }

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * and hands one over that belongs elsewhere. Only speed depends on it. Thread-safe for different tables.
  */
 final class Spreading {
-    /** So many busy tables are no burden, and are taken over at once. They stay where they are. */
-    private static final int FEW_TABLES = 16;
-
     private static final Duration CALLS_APART = Duration.ofSeconds(15);
 
     private record Call(long version, int merges, List<Member> called, long nanos) {}
@@ -44,7 +41,7 @@ final class Spreading {
             return;
         }
         List<Member> others = shares.others(table.name());
-        boolean concernsAll = merges > 0 || tables.awakeCount() <= FEW_TABLES || table.isLarge();
+        boolean concernsAll = merges > 0 || tables.areFewAwake() || table.isLarge();
         List<Member> called = concernsAll
                 ? others
                 : others.stream().filter(Member::isReady).limit(1).toList();
@@ -62,9 +59,10 @@ final class Spreading {
         return call.nanos - last.nanos >= CALLS_APART.toNanos() && (call.version > last.version || call.merges > 0);
     }
 
+    /** A few tables are no burden, and stay where they are. */
     void handOverIfMisplaced(OpenTable table) {
         Head head = table.log().head();
-        if (tables.awakeCount() > FEW_TABLES
+        if (!tables.areFewAwake()
                 && head.leads(head.peek())
                 && isBusy(table)
                 && shares.belongsToReadyPeer(table.name())) {
@@ -73,6 +71,6 @@ final class Spreading {
     }
 
     private boolean isBusy(OpenTable table) {
-        return table.activity().commits() >= (tables.awakeCount() <= FEW_TABLES ? 1 : 2);
+        return table.activity().commits() >= (tables.areFewAwake() ? 1 : 2);
     }
 }

@@ -58,6 +58,9 @@ public record OtherTables(int count, int busy, int idle, int overdue) {
                         Resources.open(Runtime.getRuntime().maxMemory() / 2, workspace.newFolder("tables"), 1L << 30);
                 Progress progress = Progress.start("Writing the other tables", count, "tables")) {
             Store root = Stores.open(workspace.store());
+            try (Ledger first = Ledger.embedded(root, resources)) {
+                first.migrate();
+            }
             Threads.forEach("tables", WRITERS, count, table -> {
                 write(table, root, resources);
                 progress.add(1);
