@@ -95,16 +95,16 @@ public record Company(
     private List<String> measureIdle(Workspace workspace, Cluster cluster, PrintWriter out) {
         Queue<String> problems = new ConcurrentLinkedQueue<>();
         List<ClusterMember> members = ClusterMember.allOf(cluster);
-        for (ClusterMember member : members) {
-            Threads.forEach("idle", READERS, tables.idle(), table -> {
-                String name = OtherTables.name(tables.busy() + table);
-                List<String> plan =
-                        member.get("/v1/tables/" + name + "/files").lines().toList();
-                if (plan.size() != 2 || !plan.get(0).contains(OtherTables.FIRST_FILE)) {
-                    problems.add("The plan of " + name + " is " + plan);
-                }
-            });
-        }
+        Threads.forEach("idle", READERS * members.size(), tables.idle() * members.size(), job -> {
+            String name = OtherTables.name(tables.busy() + job / members.size());
+            List<String> plan = members.get(job % members.size())
+                    .get("/v1/tables/" + name + "/files")
+                    .lines()
+                    .toList();
+            if (plan.size() != 2 || !plan.get(0).contains(OtherTables.FIRST_FILE)) {
+                problems.add("The plan of " + name + " is " + plan);
+            }
+        });
         Threads.sleep(idleFor);
         double callsBefore = storeCalls(members);
         Duration before = ClusterMember.cpuTimeOfAll(cluster);
