@@ -35,7 +35,7 @@ public final class FilterGroups {
     /** Bounds a line. */
     private static final int MOST_RUNS = 128;
 
-    private static final int PROBES_PER_COPIED_FILTER = 16;
+    private static final int PROBES_PER_COPIED_FILTER = 4;
     private static final int PROBES_BETWEEN_LOOKS = 1024;
 
     private final Resources resources;

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches many runs for a batch of paths, so that neither reads nor round trips grow with the number of runs. */
 public final class PathSearch {
-    /** So few keys take no other core, and their pages in all runs are fetched together. */
+    /** The pages of so few keys, in all runs, are fetched together. */
     private static final int FEW_KEYS = 512;
+
+    /** Where nothing is fetched, more take other cores. */
+    private static final int KEYS_FOR_ONE_CORE = 256;
 
     /** Different runs may report at once. */
     public interface Found {
@@ -23,7 +26,7 @@ public final class PathSearch {
             return;
         }
         @Nullable KeyBatch[] narrowed = runs.filterGroups().narrow(targets, keys);
-        if (keys.size() > FEW_KEYS) {
+        if (keys.size() > (runs.isCached() ? FEW_KEYS : KEYS_FOR_ONE_CORE)) {
             runs.resources().cores().forEach(Cores.Priority.BULK, targets.size(), i -> {
                 if (narrowed[i] != null) {
                     locate(runs, targets.get(i), keys, narrowed[i], (key, row) -> found.accept(i, row))

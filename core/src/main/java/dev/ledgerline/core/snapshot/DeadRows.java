@@ -11,8 +11,10 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
@@ -44,9 +46,11 @@ public record DeadRows(
         /** Stores {@code rows} under a fresh name. */
         static Saved write(Storage storage, long bornSlot, RoaringBitmap rows) {
             rows.runOptimize();
-            Saved saved = new Saved(
-                    storage.newId(bornSlot), rows.getCardinality(), Envelope.checksumIn(Envelope.DEAD_ROWS.seal(rows)));
-            Envelope.DEAD_ROWS.create(storage.store(), saved.objectName(), rows);
+            byte[] object = Envelope.DEAD_ROWS.seal(rows);
+            Saved saved = new Saved(storage.newId(bornSlot), rows.getCardinality(), Envelope.checksumIn(object));
+            storage.store().create(saved.objectName(), ByteBuffer.wrap(object));
+            // Or the first commit to need it would work it out in the sequencer's turn.
+            saved.open(storage, () -> saved.loadedAndCopied(storage, object));
             return saved;
         }
 
@@ -75,11 +79,13 @@ public record DeadRows(
         }
 
         private SavedRows open(Storage storage) {
+            return open(storage, () -> loadWhole(storage));
+        }
+
+        private SavedRows open(Storage storage, Supplier<Cache.Loaded<SavedRows>> load) {
             // A dead row takes two bytes at most. Decoding holds the object, its body and the bitmap.
             long loadBytes = 3 * Math.min(2L * count, USUAL_LARGEST_BYTES);
-            return storage.resources()
-                    .cache()
-                    .getCostly(this, loadBytes, () -> loadWhole(storage), SavedRows::retainedBytes);
+            return storage.resources().cache().getCostly(this, loadBytes, load, SavedRows::retainedBytes);
         }
 
         private Cache.Loaded<SavedRows> loadWhole(Storage storage) {
@@ -93,7 +99,11 @@ public record DeadRows(
                 }
             }
             byte[] derived = Derivation.objectOf(storage, this);
-            byte[] object = derived == null ? fetch(storage) : derived;
+            return loadedAndCopied(storage, derived == null ? fetch(storage) : derived);
+        }
+
+        private Cache.Loaded<SavedRows> loadedAndCopied(Storage storage, byte[] object) {
+            RecentObjects recent = storage.recent();
             if (recent != null) {
                 // Reads of older versions want it long after the memory cache has dropped it.
                 recent.put(this, object);

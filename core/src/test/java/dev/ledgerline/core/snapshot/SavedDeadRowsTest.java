@@ -154,6 +154,16 @@ class SavedDeadRowsTest {
     }
 
     @Test
+    void itsWriterHasABitmapAtHand() {
+        DeadRows own = new DeadRows(DeadRows.Saved.write(storage, 1, rows.clone()), new RoaringBitmap());
+        List<StoreStep> steps = store.recordSteps();
+
+        assertAnswers(own, rows, 1000);
+
+        assertThat(steps).noneMatch(Kind.READ.of(".dead"));
+    }
+
+    @Test
     void aRemoteStoreIsNeverAskedForSlices() {
         store.moveFarAway();
         List<StoreStep> steps = store.recordSteps();
@@ -166,7 +176,10 @@ class SavedDeadRowsTest {
     }
 
     private DeadRows save(RoaringBitmap bitmap) {
-        return new DeadRows(DeadRows.Saved.write(storage, 1, bitmap.clone()), new RoaringBitmap());
+        try (TestResources writer = TestResources.create(96 << 20)) {
+            Storage elsewhere = Storage.in(storage.store(), writer.resources());
+            return new DeadRows(DeadRows.Saved.write(elsewhere, 1, bitmap.clone()), new RoaringBitmap());
+        }
     }
 
     private void assertAnswers(DeadRows actual, RoaringBitmap expected, int candidates) {
