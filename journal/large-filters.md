@@ -1,5 +1,7 @@
 # Commits at 600M files, and a check against the last release
 
+The slices of this entry have since been [replaced](interleaved-filters.md).
+
 All runs were on a 32-core virtual machine that other work shared. **Its speed changed from minute to minute**: a fixed loop took either about 38 or about 75 ms of CPU time,
 and mostly the latter in the second hour. So builds were compared in turn or at once, on eight cores each, and single figures mean little.
 

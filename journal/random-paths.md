@@ -45,7 +45,7 @@ empty disk would wait for every path in the table, and on S3 download them first
 entries point. Filters are written with their run and are ready the moment it is.
 
 At the user's 50 commits a second the filters cost 8% of a core, but they set the ceiling. If the next section's gain is
-ever not enough, the hash file is the way on, built in the background over the large runs only.
+ever not enough, the hash file seemed the way on. [Interleaving the filters](interleaved-filters.md) turned out cheaper.
 
 ## Raising the ceiling
 
