@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -48,6 +50,7 @@ final class Cbor {
             .addModule(byteStrings())
             .build();
 
+    private static final int USUAL_STRING_BYTES = 32;
     private static final int LONG_BODY_BYTES = 256 << 10;
     private static final long HEAP_BYTES_PER_LONG_BODY = 64L << 20;
 
@@ -57,8 +60,24 @@ final class Cbor {
 
     private Cbor() {}
 
-    static byte[] write(Object value) throws IOException {
-        return MAPPER.writeValueAsBytes(value);
+    /** The value's bytes, between so many zeros {@code before} and {@code after} them. */
+    static byte[] write(Object value, int before, int after) throws IOException {
+        ByteArrayBuilder out = new ByteArrayBuilder();
+        out.write(new byte[before]);
+        MAPPER.writeValue(out, value);
+        out.write(new byte[after]);
+        return out.toByteArray();
+    }
+
+    /**
+     * At least the bytes that {@code value} takes, once it has been seen to read back. Changes are only counted: they are
+     * most of the bytes, and hold nothing but references that a run's writer has made or that have been read before.
+     */
+    static <T> long measure(T value, Class<T> type) throws IOException {
+        AtomicLong leftOut = new AtomicLong();
+        byte[] rest = MAPPER.writer().withAttribute(Change.class, leftOut).writeValueAsBytes(value);
+        read(rest, 0, rest.length, type);
+        return rest.length + leftOut.get();
     }
 
     static <T> T read(byte[] bytes, int offset, int length, Class<T> type) throws IOException {
@@ -99,7 +118,18 @@ final class Cbor {
         SimpleModule module = new SimpleModule();
         add(module, RunId.class, Cbor::writeId, Cbor::readId);
         add(module, RunRef.class, RunRef::writeTo, bytes -> RunRef.readFrom(ByteBuffer.wrap(bytes)));
-        add(module, Change.class, Change::writeTo, bytes -> Change.readFrom(ByteBuffer.wrap(bytes)));
+        module.addSerializer(Change.class, new JsonSerializer<>() {
+            @Override
+            public void serialize(Change change, JsonGenerator out, SerializerProvider provider) throws IOException {
+                Change written = change;
+                if (provider.getAttribute(Change.class) instanceof AtomicLong leftOut) {
+                    leftOut.addAndGet(change.serializedBytes());
+                    written = Change.EMPTY;
+                }
+                new ByteString(written.serializedBytes()).write(written, Change::writeTo, out);
+            }
+        });
+        addDecoder(module, Change.class, bytes -> Change.readFrom(ByteBuffer.wrap(bytes)));
         add(module, RoaringBitmap.class, RoaringBitmap::serialize, bytes -> {
             RoaringBitmap bitmap = new RoaringBitmap();
             bitmap.deserialize(ByteBuffer.wrap(bytes));
@@ -134,17 +164,31 @@ final class Cbor {
         module.addSerializer(type, new JsonSerializer<T>() {
             @Override
             public void serialize(T value, JsonGenerator out, SerializerProvider provider) throws IOException {
-                ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-                encoder.encode(value, new DataOutputStream(bytes));
-                out.writeBinary(bytes.toByteArray());
+                new ByteString(USUAL_STRING_BYTES).write(value, encoder, out);
             }
         });
+        addDecoder(module, type, decoder);
+    }
+
+    private static <T> void addDecoder(SimpleModule module, Class<T> type, Decoder<T> decoder) {
         module.addDeserializer(type, new JsonDeserializer<T>() {
             @Override
             public T deserialize(JsonParser in, DeserializationContext context) throws IOException {
                 return decoder.decode(in.getBinaryValue());
             }
         });
+    }
+
+    /** Hands its buffer over without a copy. */
+    private static final class ByteString extends ByteArrayOutputStream {
+        ByteString(int capacity) {
+            super(capacity);
+        }
+
+        <T> void write(T value, Encoder<T> encoder, JsonGenerator out) throws IOException {
+            encoder.encode(value, new DataOutputStream(this));
+            out.writeBinary(buf, 0, count);
+        }
     }
 
     private interface Encoder<T> {

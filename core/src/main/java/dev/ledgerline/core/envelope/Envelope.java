@@ -90,12 +90,15 @@ public enum Envelope {
 
     /** Refuses, as {@code bad_request} or {@code too_large}, what cannot be encoded or what no store would read whole. */
     public byte[] seal(Object value) {
-        byte[] body = encode(value);
-        long size = HEADER_BYTES + (long) body.length + Integer.BYTES;
-        requireReadable(size);
-        ByteBuffer sealed = ByteBuffer.allocate((int) size);
-        sealed.putInt(MAGIC).put(tag).put(FORMAT_VERSION).put(body);
-        return sealed.putInt(checksum(sealed.array())).array();
+        byte[] sealed;
+        try {
+            sealed = Cbor.write(value, HEADER_BYTES, Integer.BYTES);
+        } catch (IOException e) {
+            throw unstorable(e);
+        }
+        requireReadable(sealed.length);
+        ByteBuffer frame = ByteBuffer.wrap(sealed).putInt(MAGIC).put(tag).put(FORMAT_VERSION);
+        return frame.putInt(sealed.length - Integer.BYTES, checksum(sealed)).array();
     }
 
     /**
@@ -111,15 +114,13 @@ public enum Envelope {
         return digits.chars().allMatch(HexFormat::isHexDigit) ? HexFormat.fromHexDigitsToLong(digits) : null;
     }
 
-    /** The bytes that {@code value} takes in a body. Refuses one that cannot be encoded, or not be decoded again. */
-    public static <T> int measure(T value, Class<T> type) {
-        byte[] body = encode(value);
+    /** The bytes that {@code value} takes in a body, or a few more. Refuses one that cannot be encoded, or not be decoded again. */
+    public static <T> long measure(T value, Class<T> type) {
         try {
-            Cbor.read(body, 0, body.length, type);
+            return Cbor.measure(value, type);
         } catch (IOException e) {
             throw unstorable(e);
         }
-        return body.length;
     }
 
     /** Refuses to make an object of this size if readers would take it for damage. */
@@ -127,14 +128,6 @@ public enum Envelope {
         if (bytes > Store.LARGEST_WHOLE_READ_BYTES) {
             throw LedgerlineException.tooLarge("This would make an object of " + bytes + " bytes, and at most "
                     + Store.LARGEST_WHOLE_READ_BYTES + " can be read back. Nothing was written.");
-        }
-    }
-
-    private static byte[] encode(Object value) {
-        try {
-            return Cbor.write(value);
-        } catch (IOException e) {
-            throw unstorable(e);
         }
     }
 

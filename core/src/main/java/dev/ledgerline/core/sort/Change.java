@@ -64,6 +64,14 @@ public record Change(List<RunRef> adds, List<RunRef> removes, boolean dataChange
         return rows(removes);
     }
 
+    /** How much {@link #writeTo} writes. */
+    public int serializedBytes() {
+        return 1
+                + Long.BYTES
+                + 2 * Integer.BYTES
+                + runs().mapToInt(RunRef::serializedBytes).sum();
+    }
+
     public void writeTo(DataOutput out) {
         try {
             out.writeBoolean(dataChange);
