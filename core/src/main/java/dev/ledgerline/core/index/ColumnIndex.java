@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** An open index of one run and column. Search it with an {@link IndexReader}. Thread-safe; there is nothing to close. */
 public final class ColumnIndex {
@@ -101,8 +102,10 @@ public final class ColumnIndex {
     void noteDamage(CorruptException damage) {
         if (!damaged) {
             damaged = true;
+            // A full disk evicts local indexes all the time.
             LoggerFactory.getLogger(ColumnIndex.class)
-                    .warn("Plans do without the index {}, which is missing or damaged", damage.objectName());
+                    .atLevel(store instanceof LocalIndexStore ? Level.DEBUG : Level.WARN)
+                    .log("Plans do without the index {}, which is missing or damaged", damage.objectName());
         }
     }
 

@@ -7,6 +7,7 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.Prefetch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -145,6 +146,9 @@ final class Splitter {
 
     /** Returns the length of the longest. */
     private int readPaths(List<Selection> selections, byte[][] into, int first) {
+        Prefetch pages = new Prefetch();
+        selections.forEach(selection -> pages.addRows(selection.run(), selection.rows()));
+        pages.await();
         int at = first;
         int longest = 0;
         for (Selection selection : selections) {

@@ -23,6 +23,10 @@ final class KeyFinder {
     private static final int LARGEST_KEPT_SHARE_OF_CACHE = 16;
 
     private static final int PAGES_AT_ONCE = 1024;
+
+    /** A merge has dozens in each page, and each round of pages may wait for another member. */
+    private static final int KEYS_AT_ONCE = 16_384;
+
     private static final int PARTS_AT_ONCE = 32;
 
     private final Run run;
@@ -38,6 +42,7 @@ final class KeyFinder {
     private int[] located = {};
 
     private int locatedEnd;
+    private int locatedPages;
 
     /** From the first part on whose filters are not on the local disk. */
     private List<Postponed> postponed = List.of();
@@ -117,6 +122,7 @@ final class KeyFinder {
             }
         }
         locatedEnd = 0;
+        locatedPages = 0;
     }
 
     private void searchPart(int index, int from, int to) {
@@ -182,8 +188,9 @@ final class KeyFinder {
         }
         located[locatedEnd] = key;
         located[locatedEnd + 1] = pageStart(part, segment, key);
+        locatedPages += (locatedEnd > 0 && located[locatedEnd - 1] == located[locatedEnd + 1]) ? 0 : 1;
         locatedEnd += 2;
-        if (locatedEnd == 2 * PAGES_AT_ONCE) {
+        if (locatedPages == PAGES_AT_ONCE || locatedEnd == 2 * KEYS_AT_ONCE) {
             finish();
         }
     }
