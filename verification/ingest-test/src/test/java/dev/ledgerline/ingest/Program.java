@@ -25,7 +25,14 @@ final class Program {
         }
     }
 
+    /** {@link Process#onExit} would wait for whichever process has taken the id of one that has ended. */
     void kill() {
-        process.destroyForcibly().onExit().orTimeout(1, TimeUnit.MINUTES).join();
+        try {
+            if (!process.destroyForcibly().waitFor(1, TimeUnit.MINUTES)) {
+                throw new IllegalStateException("Process " + process.pid() + " outlived its kill.");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }
