@@ -315,7 +315,7 @@ public final class Ledger implements AutoCloseable {
         follow();
         tables.all().forEach(table -> {
             table.maintenance().recordMilestone();
-            table.maintenance().audit(openCount());
+            table.maintenance().audit(openCount(), tables.areFewAwake());
         });
         watch();
         tend();

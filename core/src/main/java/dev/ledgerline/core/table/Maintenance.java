@@ -43,13 +43,15 @@ public final class Maintenance implements AutoCloseable {
     /** The further threads of a kind only matter while the first is held up. */
     private static final Duration SHORTEST_HELPER_PAUSE = Duration.ofMillis(250);
 
+    /** A table sleeps without waiting for these, since its next request or the schedule sees to them. */
+    private static final Set<String> MADE_UP_LATER = Set.of("follow", "audit", "clean", "vacuum");
+
     private final CountDownLatch stop = new CountDownLatch(1);
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final Ledger ledger;
     private final Platform platform;
     private final OpenTables tables;
     private final List<Kind> kinds;
-    private final Kind following;
     private final Kind watching;
     private final Semaphore takeovers;
 
@@ -63,7 +65,6 @@ public final class Maintenance implements AutoCloseable {
         this.platform = ledger.platform();
         this.tables = ledger.openTables();
         this.takeovers = new Semaphore(ledger.resources().io().mostCalls() / 2);
-        this.following = punctual("follow", FOLLOW_EVERY, this::follow);
         this.watching = punctual("watch", WATCH_EVERY, this::watch);
         this.kinds = List.of(
                 whileDue("checkpoint", 4, Duration.ofMillis(10), TableMaintenance::checkpoint),
@@ -81,11 +82,15 @@ public final class Maintenance implements AutoCloseable {
                 every("vacuum", 2, Duration.ofSeconds(1), TableMaintenance::vacuum),
                 whileDue("index", 1, Duration.ofMillis(250), TableMaintenance::index),
                 every("index-use", 1, Duration.ofMillis(250), TableMaintenance::reportIndexUse),
-                following,
+                punctual("follow", FOLLOW_EVERY, this::follow),
                 watching,
                 kind("spread", 4, Duration.ofMillis(250), this::spread),
                 every("milestone", 8, Duration.ofMillis(500), TableMaintenance::recordMilestone),
-                every("audit", 2, Duration.ofMillis(500), maintenance -> maintenance.audit(ledger.openCount())),
+                every(
+                        "audit",
+                        2,
+                        Duration.ofMillis(500),
+                        maintenance -> maintenance.audit(tables.count(), tables.areFewAwake())),
                 every("tend", 2, Duration.ofMillis(500), TableMaintenance::tend),
                 every("clean", 4, Duration.ofSeconds(1), TableMaintenance::clean));
     }
@@ -165,7 +170,7 @@ public final class Maintenance implements AutoCloseable {
     private void putIdleTablesToSleep() {
         new Sleep(tables, ledger.schedule())
                 .afterRounds(kinds.stream()
-                        .filter(kind -> !kind.equals(following))
+                        .filter(kind -> !MADE_UP_LATER.contains(kind.name))
                         .map(Kind::rounds)
                         .toList());
         kinds.forEach(kind -> kind.rounds.keepOnly(tables::isAwake));

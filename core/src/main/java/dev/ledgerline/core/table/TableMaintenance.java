@@ -169,10 +169,21 @@ final class TableMaintenance {
     }
 
     /** Looks for lost slots, if it is time to. However many logs stand still, few are audited each second. */
-    void audit(int openTables) {
+    void audit(int openTables, boolean areFewAwake) {
+        TableState state = table.head().peek();
+        // Among many tables a follower leaves it to the sequencer, whose findings end the term.
+        boolean isUrgent =
+                state.slot() != auditedSlot && (areFewAwake || table.head().leads(state));
+        auditEvery(isUrgent ? AUDITS_APART : idleAuditsApart(openTables));
+    }
+
+    private static Duration idleAuditsApart(int openTables) {
+        return IDLE_AUDITS_APART.multipliedBy(1 + openTables / 10);
+    }
+
+    private void auditEvery(Duration period) {
         long slot = table.head().peek().slot();
         long nowNanos = table.storage().platform().nanoTime();
-        Duration period = slot == auditedSlot ? IDLE_AUDITS_APART.multipliedBy(1 + openTables / 10) : AUDITS_APART;
         if (slot >= 0 && nowNanos - auditedNanos >= period.toNanos()) {
             round("audit", () -> {
                 table.head().auditAsUsual();
@@ -194,7 +205,7 @@ final class TableMaintenance {
             LockWaits.await(auditing, "checking the log");
             try {
                 if (hasSlept) {
-                    audit(openTables);
+                    auditEvery(idleAuditsApart(openTables));
                     hasSlept = false;
                 }
             } finally {
