@@ -4,17 +4,22 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** When a table was last in use in this process, and how busy it has been since it woke. Only timing depends on it. Thread-safe. */
+/** When a table was last in use in this process, and how busy it has lately been. Only timing depends on it. Thread-safe. */
 final class Activity {
+    private static final double RATE_SECONDS = 30;
+
     private final Platform platform;
     private final Head head;
     private volatile long usedNanos;
     private volatile long heldUntilNanos;
-    private volatile @Nullable Start start;
+    private volatile @Nullable Sample start;
+    private volatile @Nullable Sample sampled;
+    private volatile double commitsPerSecond;
 
-    private record Start(long version, long nanos) {}
+    private record Sample(long version, long nanos) {}
 
     Activity(Platform platform, Head head) {
         this.platform = platform;
@@ -54,13 +59,24 @@ final class Activity {
     }
 
     double commitsPerSecond() {
-        return commits() / (1 + (platform.nanoTime() - startAt(head.peek()).nanos) / 1e9);
+        return commitsPerSecond;
     }
 
-    private Start startAt(TableState state) {
-        Start known = start;
+    /** To be called a few times a second while the table is awake, by one thread at a time. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
+    void sampleRate() {
+        TableState state = head.peek();
+        Sample last = Objects.requireNonNullElse(sampled, startAt(state));
+        long nowNanos = platform.nanoTime();
+        commitsPerSecond = commitsPerSecond * Math.exp((last.nanos - nowNanos) / 1e9 / RATE_SECONDS)
+                + Math.max(0, state.version() - last.version) / RATE_SECONDS;
+        sampled = state.exists() ? new Sample(state.version(), nowNanos) : null;
+    }
+
+    private Sample startAt(TableState state) {
+        Sample known = start;
         if (known == null) {
-            known = new Start(state.version(), platform.nanoTime());
+            known = new Sample(state.version(), platform.nanoTime());
             start = state.exists() ? known : null;
         }
         return known;

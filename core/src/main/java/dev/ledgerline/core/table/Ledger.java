@@ -9,7 +9,6 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.Peers;
-import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.members.Members;
@@ -18,27 +17,19 @@ import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.pack.Census;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.RunKeeper;
-import dev.ledgerline.core.replay.History;
-import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
-import dev.ledgerline.core.sequence.RollCall;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,8 +43,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Ledger implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
-    private static final Duration HAND_OVER_IF_USED_WITHIN = Duration.ofSeconds(2);
-    private static final Duration RESIGN_WITHIN = Duration.ofSeconds(5);
 
     private final Store root;
     private final Resources resources;
@@ -70,7 +59,8 @@ public final class Ledger implements AutoCloseable {
     private final TableLeases leases;
     private final BallastKeeper ballast;
     private final StoreContact contact;
-    private final AtomicReference<@Nullable Long> resignedNanos = new AtomicReference<>();
+    private final PeerRequests peerRequests;
+    private final Resignation resignation;
 
     public Ledger(Store root, Resources resources, Peers peers) {
         this.root = root;
@@ -81,7 +71,8 @@ public final class Ledger implements AutoCloseable {
         this.tables = new OpenTables(
                 resources,
                 catalog,
-                binding -> new OpenTable(root, binding, resources, planner, peers, members, this::maxTailBytes));
+                binding -> new OpenTable(
+                        root, binding, resources, planner, peers, members, () -> maxTailBytes(binding.name())));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());
@@ -91,6 +82,8 @@ public final class Ledger implements AutoCloseable {
         this.spreading = new Spreading(resources.platform(), tables, shares);
         this.leases = new TableLeases(tables, schedule);
         this.ballast = new BallastKeeper(root, resources.platform(), tables);
+        this.peerRequests = new PeerRequests(tables, members);
+        this.resignation = new Resignation(resources, tables, new ChangeNotes(root));
         this.contact = new StoreContact(root, resources.platform(), tables);
     }
 
@@ -193,32 +186,12 @@ public final class Ledger implements AutoCloseable {
 
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
     public Pending<byte[]> receive(String table, byte[] request) {
-        if (TableShares.isWakeUpCall(request)) {
-            Optional.ofNullable(tables.find(requireName(table)))
-                    .ifPresent(open -> open.activity().holdAwake(TableShares.CALL_LASTS));
-            return Pending.done(request);
-        }
-        try (Allowance.Share unused = admit(table)) {
-            OpenTable open = tables.find(table);
-            if (open == null) {
-                return Router.disown();
-            }
-            tables.noteUse(open);
-            return open.router().receive(request);
-        }
+        return peerRequests.receive(requireName(table), request);
     }
 
     /** Answers {@link Peers#slotsAfter}. */
     public byte[] slotsAfter(String table, Feed.Question question) {
-        OpenTable open = tables.peek(table);
-        if (question.isRollCall()) {
-            return RollCall.answer(open == null ? null : open.log(), members, question);
-        }
-        if (open == null) {
-            return new byte[0];
-        }
-        tables.noteUse(open);
-        return open.feed().answer(question);
+        return peerRequests.slotsAfter(table, question);
     }
 
     /** A task for a worker. Tables take turns. */
@@ -327,33 +300,7 @@ public final class Ledger implements AutoCloseable {
      * come within a few seconds of the first call are left to be taken over.
      */
     public void resign() {
-        resignedNanos.compareAndSet(null, platform().nanoTime());
-        long deadlineNanos = Objects.requireNonNull(resignedNanos.get()) + RESIGN_WITHIN.toNanos();
-        List<OpenTable> open = tables.all().stream()
-                .sorted(Comparator.comparing(Set.copyOf(tables.awake())::contains)
-                        .reversed())
-                .toList();
-        IoClass.LOG.run(() -> resources.cores().forEachBlocking(open.size(), i -> {
-            if (platform().nanoTime() - deadlineNanos < 0) {
-                resign(open.get(i));
-            }
-        }));
-    }
-
-    private void resign(OpenTable table) {
-        try {
-            TableState state = table.log().head().peek();
-            boolean led = table.log().head().leads(state);
-            if (table.log().head().sinceLastMove().compareTo(HAND_OVER_IF_USED_WITHIN) < 0) {
-                table.router().handOver();
-            }
-            table.log().takeover().resign();
-            if (led && tables.isAwake(table) && table.isNews(UpkeepNeed.of(table.log(), state))) {
-                new ChangeNotes(root).leave(table.name());
-            }
-        } catch (LedgerlineException e) {
-            LOG.info("{} was not handed over: {}", table.name(), e.detail());
-        }
+        resignation.run();
     }
 
     @Override
@@ -474,8 +421,7 @@ public final class Ledger implements AutoCloseable {
         return worked;
     }
 
-    /** The tails of all tables together stay within a small part of the memory. */
-    private long maxTailBytes() {
-        return Math.min(History.LONGEST_TAIL_BYTES, resources.memory().totalBytes() / 6 / Math.max(1, tables.count()));
+    private long maxTailBytes(String name) {
+        return tables.maxTailBytes(name);
     }
 }

@@ -12,6 +12,7 @@ import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
+import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
 import java.time.Duration;
@@ -68,6 +69,7 @@ final class OpenTables {
     private final Catalog catalog;
     private final Function<Binding, OpenTable> opener;
     private final long capacityBytes;
+    private final long tailBytes;
     private final Loan memory;
     private final Allowance loading;
     private final Map<String, OpenTable> open = new ConcurrentSkipListMap<>();
@@ -79,6 +81,7 @@ final class OpenTables {
             .<String, OpenTable>build()
             .asMap();
 
+    private volatile double commitsPerSecond;
     private volatile List<String> liveliest = List.of();
 
     // Guarded by this.
@@ -105,6 +108,7 @@ final class OpenTables {
         this.disk = resources.disk();
         this.opener = opener;
         this.capacityBytes = resources.cache().capacityBytes() / PART_OF_CACHE;
+        this.tailBytes = resources.memory().totalBytes() / 6;
         this.memory = resources.cache().newLoan();
         this.loading = new Allowance("opening tables", capacityBytes, platform);
         this.crowdedUntilNanos = platform.nanoTime();
@@ -136,6 +140,18 @@ final class OpenTables {
     /** The few that had been quiet for the shortest time at the last {@link #fit}. */
     List<OpenTable> liveliest() {
         return liveliest.stream().map(awake::get).filter(Objects::nonNull).toList();
+    }
+
+    /**
+     * The tails of all tables together stay within a small part of the memory. Among many tables, half of that goes by
+     * their commits, or thousands of idle ones would force a checkpoint on a busy one every few commits.
+     */
+    long maxTailBytes(String name) {
+        OpenTable table = awake.get(name);
+        double own = table == null ? 0 : table.activity().commitsPerSecond();
+        double even = 1.0 / Math.max(1, count());
+        double share = count() <= ALWAYS_OPEN ? even : (even + Math.min(1, own / Math.max(1, commitsPerSecond))) / 2;
+        return Math.min(History.LONGEST_TAIL_BYTES, (long) (tailBytes * share));
     }
 
     boolean isAwake(String name) {
@@ -289,6 +305,10 @@ final class OpenTables {
     /** Measures the tables that are awake, and closes what no longer fits. To be called a few times a second. */
     synchronized void fit() {
         awake.values().forEach(this::forgetIfEnded);
+        awake.values().forEach(table -> table.activity().sampleRate());
+        commitsPerSecond = awake.values().stream()
+                .mapToDouble(table -> table.activity().commitsPerSecond())
+                .sum();
         liveliest = awake.values().stream()
                 .map(table -> new Idle(table, table.activity().quietTime().toNanos()))
                 .sorted(Comparator.comparingLong(Idle::nanos))

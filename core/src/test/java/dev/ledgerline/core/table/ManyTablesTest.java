@@ -245,6 +245,19 @@ class ManyTablesTest {
     }
 
     @Test
+    void idleTablesLeaveABusyOneRoomForItsTail() {
+        List<String> names = create(a, 60);
+        OpenTables tables = a.ledger.openTables();
+        tables.fit();
+        append(a, "n0", 40);
+        tables.fit();
+
+        long all = a.ledger.resources().memory().totalBytes() / 6;
+        assertThat(tables.maxTailBytes("n0")).isGreaterThan(all / 3);
+        assertThat(names.stream().mapToLong(tables::maxTailBytes).sum()).isLessThanOrEqualTo(all);
+    }
+
+    @Test
     void aMemberWithoutRequestsFollowsBusyTablesAndWouldTakeTheBusiestFirst() {
         cluster.meet(a, b);
         create(a, 3);
@@ -254,7 +267,7 @@ class ManyTablesTest {
             append(a, "n2", 3);
             a.ledger.openTables().awake().forEach(a.ledger.spreading()::wakeFollowers);
             b.ledger.follow();
-            b.ledger.openTables().awake().forEach(b.ledger.spreading()::wakeFollowers);
+            b.ledger.openTables().fit();
         }
         LostMembers lost = new LostMembers(b.ledger.members(), b.ledger.openTables());
         assertThat(lost.orphans()).isEmpty();
