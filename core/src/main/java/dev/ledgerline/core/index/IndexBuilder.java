@@ -69,7 +69,9 @@ public final class IndexBuilder {
             Runnable betweenSlices) {
         return resources
                 .cores()
-                .inTurn(Effort.costly(), () -> write(run, column, withEntries, home, memory, resources, betweenSlices));
+                .inTurn(
+                        withEntries ? Effort.costly() : Effort.aheadOfBulk(),
+                        () -> write(run, column, withEntries, home, memory, resources, betweenSlices));
     }
 
     private static ColumnIndex write(

@@ -73,6 +73,9 @@ final class Pruner implements AutoCloseable {
         this.room = new SearchRoom(context.resources.memory());
         this.shared = new SectionPruner.Plan(termsByRule, keyTerms, indexUse, room, this::giveWay);
         compileTerms(rule);
+        if (!range.equals(KeyRange.ALL)) {
+            effort.markBulk();
+        }
         for (int number = 0; number < files.size(); number++) {
             Section whole = Section.whole(files.get(number).run());
 

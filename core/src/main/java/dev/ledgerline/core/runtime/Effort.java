@@ -10,6 +10,8 @@ public final class Effort {
     /** All work that has taken this long is served alike. */
     static final long BULK_NANOS = 4_000_000_000L;
 
+    private static final long AHEAD_OF_BULK_NANOS = 100_000_000;
+
     private final AtomicLong spentNanos = new AtomicLong();
     private volatile boolean isKnownCostly;
 
@@ -19,11 +21,22 @@ public final class Effort {
         return effort;
     }
 
-    /** For one of hundreds of like pieces, such as a merge's results. Each alone would pass for modest, and go before large plans. */
     public static Effort bulk() {
-        Effort effort = costly();
-        effort.add(BULK_NANOS);
+        Effort effort = new Effort();
+        effort.markBulk();
         return effort;
+    }
+
+    /** For small pieces that come with bulk work and that plans will need. They go before it, but after an hour's plan. */
+    public static Effort aheadOfBulk() {
+        Effort effort = costly();
+        effort.add(AHEAD_OF_BULK_NANOS);
+        return effort;
+    }
+
+    /** For one of hundreds of like pieces, such as a merge's tasks. Each alone would pass for modest, and go before large plans. */
+    public void markBulk() {
+        spentNanos.accumulateAndGet(BULK_NANOS, Math::max);
     }
 
     /** Whether it may still be a small plan that met cold code or a long tail. */
@@ -38,6 +51,10 @@ public final class Effort {
     /** For work that need not prove it. */
     public void markCostly() {
         isKnownCostly = true;
+    }
+
+    boolean isBulk() {
+        return spentNanos() >= BULK_NANOS;
     }
 
     long spentNanos() {

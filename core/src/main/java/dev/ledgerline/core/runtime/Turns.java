@@ -43,7 +43,7 @@ public final class Turns {
     private final Queue<Waiter> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.rankNanos - b.rankNanos));
     private int costlyRunning;
 
-    private record Waiter(long rankNanos, long handicapNanos, Semaphore admitted) {}
+    private record Waiter(long rankNanos, long handicapNanos, boolean isBulk, Semaphore admitted) {}
 
     private enum Turn {
         NONE,
@@ -137,6 +137,7 @@ public final class Turns {
             waiter = new Waiter(
                     nanoClock.getAsLong() + handicapNanos - (leads ? HOLDER_LEAD_NANOS : 0),
                     handicapNanos,
+                    effort.isBulk(),
                     new Semaphore(0));
             costlyRunning -= isHeld ? 1 : 0;
             waiting.add(waiter);
@@ -162,13 +163,17 @@ public final class Turns {
         admit();
     }
 
-    /** Costly work always gets half of the cores, since commits end up waiting for checkpoints and compactions. */
     private void admit() {
         int forCheapWork = Math.max(1, cores - cheapTurns.availablePermits());
-        while (!waiting.isEmpty() && costlyRunning < Math.max((cores + 1) / 2, cores - forCheapWork)) {
+        while (!waiting.isEmpty() && (costlyRunning < cores - forCheapWork || costlyRunning < assuredTurns())) {
             costlyRunning++;
             waiting.remove().admitted.release();
         }
+    }
+
+    /** Half of the cores, since commits end up waiting for checkpoints and compactions. Bulk work alone makes do with a quarter. */
+    private int assuredTurns() {
+        return waiting.stream().allMatch(Waiter::isBulk) ? (cores + 3) / 4 : (cores + 1) / 2;
     }
 
     /** One thread's work on one account. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Two cores. Time passes only when a test says so, and no wait for a turn ends by itself. */
+/** Two cores, unless stated. Time passes only when a test says so, and no wait for a turn ends by itself. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TurnsTest {
     private final AtomicLong nanos = new AtomicLong();
@@ -23,7 +23,7 @@ class TurnsTest {
     @SuppressWarnings("ThreadLocalUsage") // Each test has its own.
     private final ThreadLocal<Long> cpuNanos = ThreadLocal.withInitial(() -> 0L);
 
-    private final Turns turns = new Turns(2, Duration.ofHours(1), nanos::get, cpuNanos::get);
+    private Turns turns = new Turns(2, Duration.ofHours(1), nanos::get, cpuNanos::get);
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<String> begun = new CopyOnWriteArrayList<>();
 
@@ -71,6 +71,19 @@ class TurnsTest {
 
         await(() -> begun.size() == 3);
         assertThat(begun).containsExactly("holder", "whole day", "result");
+    }
+
+    @Test
+    void besideMuchCheapWorkBulkGetsOneCoreOfFourAndOtherCostlyWorkASecond() {
+        turns = new Turns(4, Duration.ofHours(1), nanos::get, cpuNanos::get);
+        turns.inTurn(new Effort(), () -> true);
+        List.of("a", "b", "c").forEach(name -> start(name, new Effort()));
+
+        start("result", Effort.bulk());
+        start("second result", Effort.bulk());
+        start("checkpoint", Effort.costly());
+
+        assertThat(begun).containsExactly("a", "b", "c", "result", "checkpoint");
     }
 
     @Test
