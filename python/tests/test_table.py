@@ -266,6 +266,23 @@ class TableTest(rig.Cluster):
         file.unlink()
         self.assertRaisesRegex(ledgerline.CorruptError, "missing", scan.to_table)
 
+    def test_changed_columns_keep_their_own_values(self) -> None:
+        types = {"a": "integer", "b": "float", "note": "string"}
+        self.http("PUT", "changed", {"schema": [{"name": name, "type": kind} for name, kind in types.items()]})
+        table = self.client.table("changed")
+        table.append(pa.table({"a": [1], "b": [0.5], "note": ["old"]}))
+        changes = {"rename": {"a": "b", "b": "c"}, "drop": ["note"], "widen": {"a": "long", "b": "double"}}
+        self.http("PATCH", "changed", {"changeColumns": changes, "addColumns": [{"name": "note", "type": "long"}]})
+        new = {"b": 2**40, "c": 0.1, "note": 7}
+        table.append(pa.Table.from_pylist([new]))
+
+        self.assertEqual(table.scan().to_table().sort_by("b").to_pylist(), [{"b": 1, "c": 0.5, "note": None}, new])
+        self.assertEqual(len(table.scan("b = 1").files), 1)
+        self.assertEqual(table.scan(version=1).to_table().to_pylist(), [{"a": 1, "b": 0.5, "note": "old"}])
+        self.command("verify", table.name, "--data")
+        self.register(table, pa.table({"c": [1.0]}), {"path": "misnamed.parquet"})
+        self.assertRaisesRegex(ledgerline.BadRequestError, "hold as 'b'", table.scan().to_table)
+
     def test_imported_files_and_added_columns_go_by_physical_names(self) -> None:
         def mapped(name: str, kind: object, physical: str, number: int) -> dict[str, Any]:
             metadata = {"delta.columnMapping.physicalName": physical, "delta.columnMapping.id": number}

@@ -62,7 +62,7 @@ def append(routes: TableRoutes, rows: pa.Table, options: dict[str, object]) -> i
                 raise ConflictError(f"{location} lacks {absent}. The folder was replaced, or vacuum took the file.")
 
     body = "".join(json.dumps({"add": add}, ensure_ascii=False) + "\n" for add in adds).encode()
-    route = target("/commits", storedAfter=stored_after, **options)
+    route = target("/commits", storedAfter=stored_after, schemaVersion=table["version"], **options)
     request = Request("POST", route, body, is_write=True, is_whole=is_json, before_attempt=require_files)
     result = routes.send(request).json()
     if not result.get("skipped"):

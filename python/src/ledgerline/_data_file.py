@@ -24,6 +24,7 @@ def read(file: DataFile, location: str, columns: Sequence[Column], partition_by:
     partitions = {each.lower() for each in partition_by}
     held = [column for column in columns if column.name.lower() not in partitions]
     try:
+        _require_stored_names(content, held)
         stored = _decode(content, {column.physical_name.lower() for column in held})
         arrays = dict(zip((column.name for column in held), from_stored(stored, held).columns, strict=True))
     except (SchemaError, pa.ArrowNotImplementedError) as misfit:
@@ -51,6 +52,15 @@ def _fetch(file: DataFile, folder: str, name: str) -> pa.Buffer:
         raise CorruptError(f"{name} has {content.size} bytes, and was committed with {file.size}. {REMEDY}")
     require_sound(memoryview(content).cast("B"), name)
     return content
+
+
+def _require_stored_names(content: pa.Buffer, columns: Sequence[Column]) -> None:
+    """The values of a writer that went by a renamed column's new name would be read as null."""
+    if renamed := [column for column in columns if column.name_is_unstored]:
+        names = {name.lower() for name in pq.read_schema(pa.BufferReader(content)).names}
+        for column in renamed:
+            if column.name.lower() in names and column.physical_name.lower() not in names:
+                raise SchemaError(f"It has '{column.name}', which the table's files hold as '{column.physical_name}'.")
 
 
 def _decode(content: pa.Buffer, wanted: set[str]) -> pa.Table:

@@ -37,6 +37,8 @@ class Column:
     nullable: bool
     children: list["Column"] = field(default_factory=list)
     id: int = 0
+    name_is_unstored: bool = False
+    """Whether it shows a name under which the table's files have never held anything."""
 
     def arrow_type(self, *, stored: bool = False) -> pa.DataType:
         fields = [child.arrow_field(stored=stored) for child in self.children]
@@ -66,6 +68,12 @@ def columns_of(definition: dict[str, Any]) -> list[Column]:
     ids = definition["fieldIds"]["ids"] if definition.get("fieldIds") else _implied_ids(definition["schema"])
     for column, number in zip(_depth_first(columns), ids, strict=True):
         column.id = number
+    history = (definition.get("fieldIds") or {}).get("history")
+    if history and not history["cameWithMapping"]:
+        stored = {each["physicalName"].lower() for each in history["dropped"] if each["parentId"] == 0}
+        stored |= {column.physical_name.lower() for column in columns}
+        for column in columns:
+            column.name_is_unstored = column.name.lower() not in stored
     return columns
 
 

@@ -80,6 +80,38 @@ class Fixture:
         return load_catalog("ledger", uri=COORDINATOR + "/iceberg").load_table("default." + self.name)
 
 
+class ChangedColumnsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.table = Fixture({"a": "long", "b": "long", "kg": "float", "note": "string"}, [])
+        call("PATCH", self.table.name, {"properties": {"iceberg.appends": "true"}})
+        self.rows = pa.table({"a": [1], "b": [2], "kg": pa.array([0.1], pa.float32()), "note": ["old"]})
+        self.table.load().append(self.rows)
+
+    def change(self, **changes: object) -> None:
+        call("PATCH", self.table.name, {"changeColumns": changes})
+
+    def test_a_filter_on_a_swapped_name_loses_no_row_of_an_earlier_version(self) -> None:
+        self.table.add(self.rows)
+        self.change(rename={"a": "b", "b": "a"}, drop=["note"])
+        call("PATCH", self.table.name, {"addColumns": [{"name": "note", "type": "long"}]})
+
+        newest = self.table.load().scan("a = 2", ("b", "note")).to_arrow()
+        self.assertEqual(newest.to_pylist(), [{"b": 1, "note": None}] * 2)
+        # PyIceberg takes the filter's names for the newest.
+        earlier = self.table.load().scan("a = 2", snapshot_id=3).to_arrow()
+        self.assertEqual(earlier.to_pylist(), self.rows.to_pylist() * 2)
+
+    def test_appends_go_on_across_a_widening_and_are_refused_after_a_swap(self) -> None:
+        stale = self.table.load()
+        self.change(widen={"kg": "double"})
+        stale.append(self.rows)
+        self.assertEqual(len(self.table.load().scan(equal("kg", self.rows["kg"][0].as_py())).to_arrow()), 2)
+        self.assertRaisesRegex(BadRequestError, "widened", self.table.load().scan("kg > 0.1").to_arrow)
+
+        self.change(rename={"a": "b", "b": "a"})
+        self.assertRaisesRegex(BadRequestError, "field ids", self.table.load().append, self.rows)
+
+
 class AppendTest(unittest.TestCase):
     def setUp(self) -> None:
         self.table = Fixture({"id": "long", "kg": "double", "hour": "integer"}, ["hour"])

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     them before that, so the sequencer need not look for them
  * @param besideMerges for a packer: the ids of the open merges that it knows to have planned none of its files. Any other
  *     open merge, and any hold, is then a conflict. Null heeds neither
+ * @param schemaVersion the version by whose columns the actions were written. Null is the newest
  * @param sender set by the coordinator that receives the commit. A client does not send it
  */
 public record CommitOptions(
@@ -36,10 +37,11 @@ public record CommitOptions(
         boolean refuseRemoved,
         @Nullable Position storedAfter,
         @Nullable List<String> besideMerges,
+        @Nullable Long schemaVersion,
         Sender sender) {
 
     public static final CommitOptions NONE = new CommitOptions(
-            null, null, null, null, false, null, null, null, null, null, false, null, null, Sender.UNKNOWN);
+            null, null, null, null, false, null, null, null, null, null, false, null, null, null, Sender.UNKNOWN);
 
     public CommitOptions withVersion(long version) {
         return new CommitOptions(
@@ -56,6 +58,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -74,6 +77,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -92,6 +96,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -110,6 +115,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -128,6 +134,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -146,6 +153,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -164,6 +172,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -182,6 +191,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -200,6 +210,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -218,6 +229,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -236,6 +248,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -254,6 +267,7 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
                 sender);
     }
 
@@ -272,6 +286,26 @@ public record CommitOptions(
                 refuseRemoved,
                 storedAfter,
                 besideMerges,
+                schemaVersion,
+                sender);
+    }
+
+    public CommitOptions withSchemaVersion(long schemaVersion) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                fingerprint,
+                refuseRemoved,
+                storedAfter,
+                besideMerges,
+                schemaVersion,
                 sender);
     }
 }

@@ -1,6 +1,7 @@
 package dev.ledgerline.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.Field;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param properties those to set, and with a null value those to remove
  * @param indexColumns replaces the table's list; null leaves it as it is
  * @param keyColumns likewise
+ * @param changeColumns comes first, so all else uses the new names
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TableChange(
@@ -24,13 +26,16 @@ public record TableChange(
         @Nullable Duration retention,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable String> properties,
         @Nullable List<String> indexColumns,
-        @Nullable List<String> keyColumns) {
+        @Nullable List<String> keyColumns,
+        @Nullable ColumnChanges changeColumns) {
+
     public TableChange(
             @Nullable List<Field> addColumns,
             @Nullable Duration retention,
             @Nullable Map<String, @Nullable String> properties,
             @Nullable List<String> indexColumns,
-            @Nullable List<String> keyColumns) {
+            @Nullable List<String> keyColumns,
+            @Nullable ColumnChanges changeColumns) {
         if (addColumns != null && addColumns.stream().anyMatch(Objects::isNull)) {
             throw LedgerlineException.badRequest("Every column needs a name and a type.");
         }
@@ -39,13 +44,23 @@ public record TableChange(
         this.properties = properties == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(properties));
         this.indexColumns = names("indexColumns", indexColumns);
         this.keyColumns = names("keyColumns", keyColumns);
+        this.changeColumns = changeColumns == null || changeColumns.changesNothing() ? null : changeColumns;
     }
 
     public TableChange(
             @Nullable List<Field> addColumns,
             @Nullable Duration retention,
             @Nullable Map<String, @Nullable String> properties) {
-        this(addColumns, retention, properties, null, null);
+        this(addColumns, retention, properties, null, null, null);
+    }
+
+    public TableChange(
+            @Nullable List<Field> addColumns,
+            @Nullable Duration retention,
+            @Nullable Map<String, @Nullable String> properties,
+            @Nullable List<String> indexColumns,
+            @Nullable List<String> keyColumns) {
+        this(addColumns, retention, properties, indexColumns, keyColumns, null);
     }
 
     public TableChange(@Nullable List<Field> addColumns, @Nullable Duration retention) {
@@ -53,11 +68,15 @@ public record TableChange(
     }
 
     public static TableChange ofIndexColumns(List<String> names) {
-        return new TableChange(null, null, null, names, null);
+        return new TableChange(null, null, null, names, null, null);
     }
 
     public static TableChange ofKeyColumns(List<String> names) {
-        return new TableChange(null, null, null, null, names);
+        return new TableChange(null, null, null, null, names, null);
+    }
+
+    public static TableChange of(ColumnChanges changes) {
+        return new TableChange(null, null, null, null, null, changes);
     }
 
     public boolean changesNothing() {
@@ -65,7 +84,8 @@ public record TableChange(
                 && retention == null
                 && properties.isEmpty()
                 && indexColumns == null
-                && keyColumns == null;
+                && keyColumns == null
+                && changeColumns == null;
     }
 
     private static @Nullable List<String> names(String setting, @Nullable List<String> given) {

@@ -2,6 +2,7 @@ package dev.ledgerline.cli;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Period;
@@ -18,8 +19,29 @@ import picocli.CommandLine.Option;
 
 @Command(name = "alter")
 final class AlterCommand extends TableCommand {
-    @Option(names = "--add-column", paramLabel = "COLUMNS", description = Columns.HELP)
+    @Option(
+            names = "--add-column",
+            paramLabel = "COLUMNS",
+            description = Columns.HELP + " A struct gains a field with 'box.depth double'.")
     private List<String> columns = new ArrayList<>();
+
+    @Option(
+            names = "--rename-column",
+            paramLabel = "OLD:NEW",
+            description = "Renames a column, or a struct's field. Several happen at once, so a:b,b:a swaps two names.")
+    private List<String> renamed = new ArrayList<>();
+
+    @Option(
+            names = "--drop-column",
+            paramLabel = "NAME",
+            description = "Drops a column, or a struct's field. Earlier versions keep it.")
+    private List<String> dropped = new ArrayList<>();
+
+    @Option(
+            names = "--widen-column",
+            paramLabel = "'NAME TYPE'",
+            description = "Gives a whole number, a float or a decimal's precision a wider type, such as 'id long'.")
+    private List<String> widened = new ArrayList<>();
 
     @Option(
             names = "--retention",
@@ -56,13 +78,20 @@ final class AlterCommand extends TableCommand {
         changes.putAll(properties);
         changes.putAll(packing.properties());
 
-        List<Field> added =
-                columns.stream().flatMap(text -> Columns.parse(text).stream()).toList();
-        TableChange change = new TableChange(added, retention, changes, indexes.indexColumns(), indexes.keyColumns());
+        List<Field> added = new ArrayList<>();
+        Map<String, List<Field>> fields = new LinkedHashMap<>();
+        for (Columns.Typed column : Columns.typed(columns)) {
+            (column.isNested() ? fields.computeIfAbsent(column.struct(), struct -> new ArrayList<>()) : added)
+                    .add(column.field());
+        }
+        ColumnChanges existing = new ColumnChanges(
+                Columns.newNames(renamed), Columns.references(dropped), Columns.newTypes(widened), fields);
+        TableChange change =
+                new TableChange(added, retention, changes, indexes.indexColumns(), indexes.keyColumns(), existing);
         if (change.changesNothing()) {
             throw LedgerlineException.badRequest(
-                    "Say what to change, with --add-column, --retention, --property, --index-columns, --key-columns,"
-                            + " --upkeep, --cluster-by or --target-size.");
+                    "Say what to change, with --add-column, --rename-column, --drop-column, --widen-column, --retention,"
+                            + " --property, --index-columns, --key-columns, --upkeep, --cluster-by or --target-size.");
         }
         output.printVersion("Altered " + table.name() + " in", table.alter(change, key.value()));
     }

@@ -133,7 +133,9 @@ final class DescribeCommand extends TableCommand {
             columns.row(
                     field.name(),
                     type.isTextual() ? type.asText() : type.path("type").asText(),
-                    info.partitionBy().contains(field.name()) ? "partition" : "");
+                    info.partitionBy().contains(field.name())
+                            ? "partition"
+                            : field.physicalName().equals(field.name()) ? "" : "stored as " + field.physicalName());
         }
         return columns;
     }

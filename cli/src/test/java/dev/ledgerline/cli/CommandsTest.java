@@ -119,6 +119,34 @@ class CommandsTest {
     }
 
     @Test
+    void columnsAreRenamedDroppedAndWidenedAsOneVersion() throws IOException {
+        String other = table + "_columns";
+        product.output("create", other, "--schema", "id integer, a string, b date, \"x.y:z\" long, note string");
+        product.output(
+                "alter",
+                other,
+                "--rename-column",
+                "a:b,b:a",
+                "--rename-column",
+                "\"x.y:z\":`x:y`",
+                "--drop-column",
+                "note",
+                "--widen-column",
+                "id long");
+
+        assertThat(product.output("describe", other))
+                .containsPattern("id +long")
+                .containsPattern("a +date")
+                .contains("x:y")
+                .doesNotContain("note");
+        assertThat(product.output("describe", other, "--version", "0"))
+                .containsPattern("id +integer")
+                .contains("note");
+        assertThat(product.run("alter", other, "--rename-column", "a").status()).isNotZero();
+        product.output("drop", other);
+    }
+
+    @Test
     void propertiesAreSetByCreateAndChangedByAlter() throws IOException {
         String other = table + "_properties";
         product.output("create", other, "--schema", "id long", "--property", "owner=a=b", "--property", "tier=gold");

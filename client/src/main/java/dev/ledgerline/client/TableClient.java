@@ -141,7 +141,8 @@ public final class TableClient {
                 .query("fingerprint", options.fingerprint())
                 .query("refuseRemoved", options.refuseRemoved() ? true : null)
                 .query("besideMerges", options.besideMerges() == null ? null : String.join(",", options.besideMerges()))
-                .query("storedAfter", options.storedAfter());
+                .query("storedAfter", options.storedAfter())
+                .query("schemaVersion", options.schemaVersion());
     }
 
     /** Streams the files that {@code request} cannot rule out. The caller closes the plan. */
@@ -287,7 +288,7 @@ public final class TableClient {
                 CommitInfo.class);
     }
 
-    /** Adds columns, or changes the retention or properties, and returns a version that has the change. */
+    /** Adds or changes columns, or changes settings, and returns a version that has the change. */
     public long alter(TableChange change) {
         return alter(change, null);
     }

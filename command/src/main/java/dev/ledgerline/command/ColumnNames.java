@@ -39,6 +39,24 @@ public final class ColumnNames {
         return items;
     }
 
+    /** What stands between the separators that are outside quoted names. A name begins after any dot or colon. */
+    public static List<String> cut(String text, char separator) {
+        List<String> parts = new ArrayList<>();
+        int start = 0;
+        for (int at = endOfQuotes(text); at < text.length(); at++) {
+            char next = text.charAt(at);
+            if (next == separator) {
+                parts.add(text.substring(start, at));
+                start = at + 1;
+            }
+            if (next == '.' || next == ':') {
+                at += endOfQuotes(text.substring(at + 1));
+            }
+        }
+        parts.add(text.substring(start));
+        return parts;
+    }
+
     /** One name, without its quotes. */
     public static String name(String spelled) {
         String text = spelled.strip();

@@ -37,7 +37,7 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
     @SuppressWarnings("ImmutableEnumChecker")
     public enum Cause {
         TYPE(Engine.values()),
-        /** Another letter case, at any depth. */
+        /** Another letter case, at any depth, or a renamed column's new name. */
         SPELLING(Engine.values()),
         /** It harms only a filter on the column. */
         BOUNDS(Engine.values()),

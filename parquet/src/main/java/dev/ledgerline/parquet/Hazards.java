@@ -30,12 +30,14 @@ public final class Hazards {
     private static final long LAST_NANOSECOND_MICROS = microsAt(2262, 4, 11);
 
     private final TableDefinition table;
+    private final ChangedColumns changed;
 
     /** The leaves with dates or timestamps. */
     private final List<Leaf> times;
 
     public Hazards(TableDefinition table) {
         this.table = table;
+        changed = ChangedColumns.of(table);
         times = table.leaves().stream().filter(leaf -> holdsTimes(leaf.type())).toList();
     }
 
@@ -55,6 +57,8 @@ public final class Hazards {
             int position = i;
             Field column = table.schema().get(position);
             boolean isPartition = table.partitionBy().contains(column.name());
+            changed.misnaming(file, column.physicalName())
+                    .ifPresent(problem -> found.add(new Hazard(position, isPartition, Cause.SPELLING, problem)));
             inspect(file, origin, column, (cause, problem) -> {
                 // Under another spelling, a partition column merely counts as absent.
                 if (!isPartition || cause != Cause.SPELLING) {

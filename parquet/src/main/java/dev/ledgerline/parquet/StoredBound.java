@@ -40,7 +40,7 @@ final class StoredBound {
             case BOOLEAN, INT32, INT64 -> whole(chunk.whole(bound), type);
             // JSON has no infinity, and a bound at one rules out next to nothing. A NaN is no bound.
             case FLOAT ->
-                bytes == Float.BYTES && Float.isFinite(plain.getFloat(0)) ? FloatNode.valueOf(plain.getFloat()) : null;
+                bytes == Float.BYTES && Float.isFinite(plain.getFloat(0)) ? single(plain.getFloat(), type) : null;
             case DOUBLE ->
                 bytes == Double.BYTES && Double.isFinite(plain.getDouble(0))
                         ? DoubleNode.valueOf(plain.getDouble())
@@ -50,6 +50,11 @@ final class StoredBound {
             // Writers order these in any way.
             case INT96 -> null;
         };
+    }
+
+    /** The shortest text of a float names another number as a double. */
+    private static JsonNode single(float value, DataType type) {
+        return type == Primitive.DOUBLE ? DoubleNode.valueOf(value) : FloatNode.valueOf(value);
     }
 
     private static @Nullable JsonNode whole(@Nullable BigInteger number, DataType type) {

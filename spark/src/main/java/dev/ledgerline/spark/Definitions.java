@@ -4,9 +4,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Periods;
+import dev.ledgerline.api.schema.ColumnChanges;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.api.schema.UpkeepSettings;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,16 +151,18 @@ final class Definitions {
                 + change + ". Nothing was written. " + remedy + ", or write to a new table.");
     }
 
-    static dev.ledgerline.api.TableChange changeOf(TableChange... changes) {
-        StructType added = new StructType();
+    static dev.ledgerline.api.TableChange changeOf(Layout table, TableChange... changes) {
+        if (Stream.of(changes).anyMatch(TableChange.DeleteColumn.class::isInstance)
+                && Stream.of(changes).anyMatch(TableChange.AddColumn.class::isInstance)) {
+            throw LedgerlineException.badRequest(
+                    "REPLACE COLUMNS would drop every column with its values. Use ADD, RENAME, ALTER or DROP COLUMN.");
+        }
         ObjectNode request = Json.mapper().createObjectNode();
         for (TableChange change : changes) {
-            if (change instanceof TableChange.AddColumn add && add.fieldNames().length == 1 && add.position() == null) {
-                if (add.defaultValue() != null) {
-                    throw LedgerlineException.badRequest("A Ledgerline column has no default but null. Add "
-                            + add.fieldNames()[0] + " without one, and fill it with UPDATE.");
-                }
-                added = added.add(add.fieldNames()[0], add.dataType(), add.isNullable(), add.comment());
+            if (change instanceof TableChange.AddColumn add && add.fieldNames().length == 1) {
+                request.withArrayProperty("addColumns").addPOJO(fieldOf(add));
+            } else if (change instanceof TableChange.ColumnChange column && RunningStatement.isAlter()) {
+                putInto(request.withObjectProperty("changeColumns"), column, table);
             } else if (change instanceof TableChange.SetProperty set
                     && set.property().equals(RETENTION)) {
                 request.put(RETENTION, set.value());
@@ -175,9 +180,46 @@ final class Definitions {
                 throw refusalOf(change);
             }
         }
-        Schemas.requireUnpadded(added);
-        request.putPOJO("addColumns", Schemas.fields(added));
+
         return Json.readRequest(Json.toBytes(request), dev.ledgerline.api.TableChange.class);
+    }
+
+    private static void putInto(ObjectNode changes, TableChange.ColumnChange change, Layout table) {
+        String[] path = change.fieldNames();
+        if (change instanceof TableChange.RenameColumn rename) {
+            changes.withObjectProperty("rename").put(reference(path), rename.newName());
+        } else if (change instanceof TableChange.DeleteColumn drop) {
+            if (!drop.ifExists() || table.typeAt(path) != null) {
+                changes.withArrayProperty("drop").add(reference(path));
+            }
+        } else if (change instanceof TableChange.UpdateColumnType update) {
+            Field wider = Schemas.fields(new StructType().add(path[0], update.newDataType()))
+                    .get(0);
+            changes.withObjectProperty("widen").putPOJO(reference(path), wider.type());
+        } else if (change instanceof TableChange.AddColumn add) {
+            changes.withObjectProperty("addFields")
+                    .withArrayProperty(reference(Arrays.copyOf(path, path.length - 1)))
+                    .addPOJO(fieldOf(add));
+        } else {
+            throw refusalOf(change);
+        }
+    }
+
+    private static String reference(String[] path) {
+        return Stream.of(path).map(ColumnChanges::quoted).collect(Collectors.joining("."));
+    }
+
+    private static Field fieldOf(TableChange.AddColumn add) {
+        String name = add.fieldNames()[add.fieldNames().length - 1];
+        if (add.position() != null) {
+            throw refusalOf(add);
+        } else if (add.defaultValue() != null) {
+            throw LedgerlineException.badRequest("A Ledgerline column has no default but null. Add " + name
+                    + " without one, and fill it with UPDATE.");
+        }
+        StructType added = new StructType().add(name, add.dataType(), add.isNullable(), add.comment());
+        Schemas.requireUnpadded(added);
+        return Schemas.fields(added).get(0);
     }
 
     /** Names the column, since a MERGE WITH SCHEMA EVOLUTION asks for changes that nobody has spelled out. */
@@ -186,8 +228,9 @@ final class Definitions {
                 change instanceof TableChange.ColumnChange one ? " of " + String.join(".", one.fieldNames()) : "";
         String remedy = change instanceof TableChange.UpdateColumnType ? " Cast new values to the column's type." : "";
         return LedgerlineException.badRequest(
-                "Ledgerline can add a whole column at the end, or set the retention, the isolation,"
-                        + " upkeep, clusterBy, targetFileSize, indexColumns or keyColumns. It cannot do this "
+                "ALTER TABLE can add a column or field at the end, rename, drop or widen one, and set the retention, the"
+                        + " isolation, upkeep, clusterBy, targetFileSize, indexColumns or keyColumns. A MERGE can add whole"
+                        + " columns. Ledgerline cannot do this "
                         + change.getClass().getSimpleName() + column + "." + remedy);
     }
 }

@@ -5,6 +5,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.parquet.StoredSchema;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class FooterCheck {
     private final String tableFolder;
     private final StructType stored;
+    private final ChangedColumns changed;
     private final List<Field> columns;
     private final Configuration hadoop;
     private final Map<String, Store> folders = new HashMap<>();
@@ -28,7 +30,8 @@ final class FooterCheck {
     private boolean hasDoubtfulTimes;
 
     /** For one task, which reads the columns {@code stored}. */
-    FooterCheck(String tableFolder, StructType stored, Configuration hadoop) {
+    FooterCheck(String tableFolder, StructType stored, ChangedColumns changed, Configuration hadoop) {
+        this.changed = changed;
         this.tableFolder = tableFolder;
         this.stored = stored;
         this.columns = Schemas.fields(stored);
@@ -67,8 +70,9 @@ final class FooterCheck {
                 .anyMatch(leaf -> TimeCheck.isNeeded(leaf, footer.origin()));
     }
 
-    private static void requireTypes(String location, StoredSchema schema, List<Field> columns) {
+    private void requireTypes(String location, StoredSchema schema, List<Field> columns) {
         for (Field column : columns) {
+            changed.requireNoMisnaming(location, schema, column.name());
             StoredTypes.misfit(schema, column).ifPresent(problem -> {
                 throw LedgerlineException.badRequest(location + " " + problem + ". " + Hazards.REMEDY);
             });

@@ -1,5 +1,7 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.parquet.ChangedColumns;
 import java.io.Serializable;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,7 +10,10 @@ import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /** A table's columns, and which of them are read from the log rather than from its files. */
-record Layout(StructType schema, List<String> partitionBy) implements Serializable {
+record Layout(StructType schema, List<String> partitionBy, ChangedColumns changed) implements Serializable {
+    static Layout of(TableInfo table) {
+        return new Layout(Schemas.toSpark(table.schema()), table.partitionBy(), ChangedColumns.of(table.definition()));
+    }
 
     StructType partitionSchema() {
         return Schemas.select(schema, partitionBy);

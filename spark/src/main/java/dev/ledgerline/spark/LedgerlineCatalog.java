@@ -213,7 +213,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
 
     @Override
     public Table alterTable(Identifier table, TableChange... changes) throws NoSuchTableException {
-        client(table).alter(Definitions.changeOf(changes));
+        LedgerlineTable present = load(table, LedgerlineTable.Purpose.READ);
+        var change = Definitions.changeOf(present.layout(), changes);
+        if (!change.changesNothing()) {
+            present.ref().client().alter(change);
+        }
         return loadTable(table);
     }
 

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ final class LedgerlineTable
                 info.logLocation(),
                 info.version(),
                 purpose == Purpose.TIME_TRAVEL);
-        this.layout = new Layout(Schemas.toSpark(info.schema()), info.partitionBy());
+        this.layout = Layout.of(info);
         this.layoutInPlans = layout;
         this.definition = info.definition();
         this.isMoved = false;
@@ -80,8 +81,13 @@ final class LedgerlineTable
     /** The same columns over the files of another version. */
     LedgerlineTable withFilesOf(long version) {
         TableInfo other = ref.client().describe(At.version(version));
-        return new LedgerlineTable(
-                this, version, new Layout(Schemas.toSpark(other.schema()), other.partitionBy()), keys);
+        if (other.definition().revision() != definition.revision()) {
+            throw LedgerlineException.conflict(
+                    "The columns of %s were changed between versions %d and %d, both of which this statement uses. Nothing was written. Read the table again."
+                            .formatted(ref.name(), ref.version(), version),
+                    Math.max(ref.version(), version));
+        }
+        return new LedgerlineTable(this, version, Layout.of(other), keys);
     }
 
     /** The same without the files that a condition of {@link MergeKeys} rules out. */

@@ -16,6 +16,7 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.In;
 import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.Not;
+import org.apache.spark.sql.catalyst.plans.logical.AlterTableCommand;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
@@ -63,6 +64,11 @@ final class RunningStatement {
     /** The code of a foreachBatch runs inside its batch's execution. */
     static boolean isNoneOrABatch() {
         return find().map(IncrementalExecution.class::isInstance).orElse(true);
+    }
+
+    static boolean isAlter() {
+        return find().filter(statement -> statement.analyzed() instanceof AlterTableCommand)
+                .isPresent();
     }
 
     static boolean isDrop() {

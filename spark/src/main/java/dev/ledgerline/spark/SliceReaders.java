@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.parquet.ChangedColumns;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.spark.broadcast.Broadcast;
@@ -31,6 +32,7 @@ record SliceReaders(
         PartitionReaderFactory parquet,
         PartitionReaderFactory unfiltered,
         StructType stored,
+        ChangedColumns changed,
         StructType constants,
         FileColumns hidden,
         PartitionFilter partitions,
@@ -47,11 +49,13 @@ record SliceReaders(
         PartitionReaderFactory filtered = new ParquetReaders(hadoop, columns, stored, rowGroupFilters);
         PartitionReaderFactory unfiltered =
                 rowGroupFilters.length == 0 ? filtered : new ParquetReaders(hadoop, columns, stored, new Filter[0]);
-        UnknownColumns unknown = forRewrite ? new UnknownColumns(layout.writtenSchema(), hadoop.value()) : null;
+        UnknownColumns unknown =
+                forRewrite ? new UnknownColumns(layout.writtenSchema(), layout.changed(), hadoop.value()) : null;
         return new SliceReaders(
                 filtered,
                 unfiltered,
                 stored,
+                layout.changed(),
                 columns.constant(),
                 FileColumns.of(layout),
                 pushed.partitions(),
@@ -77,7 +81,8 @@ record SliceReaders(
     private <T> PartitionReader<T> read(
             TaskInput input, BiFunction<PartitionReaderFactory, FilePartition, PartitionReader<T>> open) {
         String folder = input.table().location();
-        FooterCheck footers = new FooterCheck(folder, stored, hadoop.value().value());
+        FooterCheck footers =
+                new FooterCheck(folder, stored, changed, hadoop.value().value());
         return new ChainedReader<>(
                 input.parts()
                         .filter(part -> partitions.holdsIn(part.partitionValues()))

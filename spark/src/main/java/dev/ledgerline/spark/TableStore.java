@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A table's folder, as an executor or the driver writes to it directly. */
@@ -75,9 +77,19 @@ final class TableStore {
 
     /** Writes the actions that {@code source} gives as runs. */
     Handle record(Consumer<ChangeBuilder> source) {
+        return write(newest -> newest, source);
+    }
+
+    /** The same for actions that name these columns, which the table may have changed since. */
+    Handle recordBy(TableDefinition columns, Consumer<ChangeBuilder> source) {
+        return write(newest -> newest.revision() == columns.revision() ? newest : columns, source);
+    }
+
+    private Handle write(UnaryOperator<TableDefinition> columns, Consumer<ChangeBuilder> source) {
         TableInfo now = table.client().describe();
         Change change;
-        try (ChangeBuilder builder = new ChangeBuilder(now.definition(), runs, now.slot(), Shared.RESOURCES)) {
+        try (ChangeBuilder builder =
+                new ChangeBuilder(columns.apply(now.definition()), runs, now.slot(), Shared.RESOURCES)) {
             source.accept(builder);
             change = builder.finish();
         }

@@ -183,8 +183,16 @@ final class TaskWriter implements DataWriter<InternalRow> {
             return new Handle(Change.EMPTY).toMessage();
         }
         storeWaiting();
-        Handle runs = store.record(change -> written.forEach(add -> change.add(
-                add.path(), add.size(), add.modificationTime(), add.partitionValues(), add.stats(), add.keys(), true)));
+        Handle runs = store.recordBy(
+                table,
+                change -> written.forEach(add -> change.add(
+                        add.path(),
+                        add.size(),
+                        add.modificationTime(),
+                        add.partitionValues(),
+                        add.stats(),
+                        add.keys(),
+                        true)));
         return new Handle(runs.change(), notes).toMessage();
     }
 

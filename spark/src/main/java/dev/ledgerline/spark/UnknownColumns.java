@@ -1,9 +1,11 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.parquet.ChangedColumns;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -21,7 +23,8 @@ import org.apache.spark.util.SerializableConfiguration;
  *
  * @param known the table's columns as files name them
  */
-record UnknownColumns(StructType known, SerializableConfiguration hadoop) implements Serializable {
+record UnknownColumns(StructType known, ChangedColumns changed, SerializableConfiguration hadoop)
+        implements Serializable {
     /** Delta Lake makes up such names, for columns that it may since have dropped and for its own row ids. */
     private static final Pattern MADE_UP = Pattern.compile(".*col-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
@@ -41,8 +44,9 @@ record UnknownColumns(StructType known, SerializableConfiguration hadoop) implem
                 });
     }
 
-    private static boolean isWorthKeeping(ColumnChunkMetaData chunk) {
+    private boolean isWorthKeeping(ColumnChunkMetaData chunk) {
         return chunk.getStatistics().getNumNulls() != chunk.getValueCount()
+                && !changed.isDropped(List.of(chunk.getPath().toArray()))
                 && Stream.of(chunk.getPath().toArray()).noneMatch(MADE_UP.asMatchPredicate());
     }
 

@@ -58,7 +58,10 @@ class HoldsTest extends OnSpark {
                 .isEqualTo(Map.of("upkeep", "auto", "clusterBy", "code,id", "targetFileSize", "64MiB"));
 
         sql("ALTER TABLE ledger.held_settings UNSET TBLPROPERTIES (upkeep)");
-        client.table("held_settings").alter(Definitions.changeOf(TableChange.clusterBy(new NamedReference[0])));
+        client.table("held_settings")
+                .alter(Definitions.changeOf(
+                        Layout.of(client.table("held_settings").describe()),
+                        TableChange.clusterBy(new NamedReference[0])));
         assertThat(client.table("held_settings").describe().properties()).containsOnlyKeys("targetFileSize");
     }
 

@@ -28,6 +28,16 @@ public sealed interface DataType {
                 };
     }
 
+    /** Whether a column can change to the other type, although its files and statistics stay as they are. */
+    default boolean widensTo(DataType other) {
+        if (this instanceof Decimal from && other instanceof Decimal to) {
+            return from.scale() == to.scale() && from.precision() < to.precision();
+        }
+        List<DataType> whole = List.of(Primitive.BYTE, Primitive.SHORT, Primitive.INTEGER, Primitive.LONG);
+        return (this == Primitive.FLOAT && other == Primitive.DOUBLE)
+                || (whole.contains(this) && whole.indexOf(this) < whole.indexOf(other));
+    }
+
     /** The scalar type with this name, such as {@code long} or {@code decimal(12,2)}. */
     static DataType parse(String name) {
         String spelling = name.strip().toLowerCase(Locale.ROOT);

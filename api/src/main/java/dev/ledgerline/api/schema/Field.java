@@ -66,6 +66,10 @@ public record Field(
         return new Field(name, type, nullable, mapped);
     }
 
+    public Field withType(DataType other) {
+        return new Field(name, other, nullable, metadata);
+    }
+
     /** The id that Delta Lake's column mapping gave the field, or 0. */
     public int mappingId() {
         return metadata.get(FIELD_ID_KEY) instanceof Number id ? id.intValue() : 0;

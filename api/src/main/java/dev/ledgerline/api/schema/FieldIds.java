@@ -1,12 +1,13 @@
 package dev.ledgerline.api.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers by which data files and statistics know a table's fields. They stand beside the schema, so that a schema
@@ -16,8 +17,17 @@ import java.util.stream.IntStream;
  * @param statisticsKeys of each {@link Leaf}, depth first
  * @param lastColumnId the last id that went to a column by position, or 0 under column mapping
  * @param lastNestedId the last id that was made up for anything else
+ * @param history null until an existing column has been changed
  */
-public record FieldIds(List<Integer> ids, List<Integer> statisticsKeys, int lastColumnId, int lastNestedId) {
+public record FieldIds(
+        List<Integer> ids,
+        List<Integer> statisticsKeys,
+        int lastColumnId,
+        int lastNestedId,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ColumnHistory history) {
+    /** Runs hold a key in 16 bits. */
+    private static final int MAX_KEYS = 1 << 16;
+
     public FieldIds {
         if (Objects.isNull(ids) || Objects.isNull(statisticsKeys) || holdsNull(ids) || holdsNull(statisticsKeys)) {
             throw misfit();
@@ -28,6 +38,24 @@ public record FieldIds(List<Integer> ids, List<Integer> statisticsKeys, int last
 
     private static boolean holdsNull(List<Integer> numbers) {
         return numbers.stream().anyMatch(Objects::isNull);
+    }
+
+    FieldIds with(ColumnHistory other) {
+        return new FieldIds(ids, statisticsKeys, lastColumnId, lastNestedId, other);
+    }
+
+    /** How many keys have been given out. */
+    int keyCount() {
+        return statisticsKeys.size() + (history == null ? 0 : history.droppedKeys());
+    }
+
+    /** The ids, and then those of the dropped fields. */
+    public List<Integer> idsEverUsed() {
+        List<Integer> all = new ArrayList<>(ids);
+        if (history != null) {
+            history.dropped().forEach(field -> all.add(field.id()));
+        }
+        return all;
     }
 
     /** The columns of the schema that these numbers belong to. */
@@ -43,10 +71,15 @@ public record FieldIds(List<Integer> ids, List<Integer> statisticsKeys, int last
 
     void requireFit(List<Field> schema) {
         nodesOf(schema);
-        Set<Integer> keys = Set.copyOf(statisticsKeys);
-        if (Set.copyOf(ids).size() < ids.size()
-                || ids.stream().anyMatch(id -> id < 1)
-                || !IntStream.range(0, statisticsKeys.size()).allMatch(keys::contains)
+        if (keyCount() > MAX_KEYS) {
+            throw LedgerlineException.tooLarge(
+                    "A table can have " + MAX_KEYS + " columns in its life, counting the dropped ones.");
+        }
+        List<Integer> used = idsEverUsed();
+        if (Set.copyOf(used).size() < used.size()
+                || used.stream().anyMatch(id -> id < 1)
+                || Set.copyOf(statisticsKeys).size() < statisticsKeys.size()
+                || statisticsKeys.stream().anyMatch(key -> key < 0 || key >= keyCount())
                 || lastColumnId < 0
                 || lastNestedId < Numbering.MADE_UP_IDS) {
             throw misfit();

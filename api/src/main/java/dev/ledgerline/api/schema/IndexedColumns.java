@@ -58,7 +58,7 @@ final class IndexedColumns {
     }
 
     /** A column with a dot in its name can be spelled like a struct's field. The older of the two keeps the name. */
-    private static Leaf find(String setting, @Nullable String name, List<Leaf> leaves) {
+    static Leaf find(String setting, @Nullable String name, List<Leaf> leaves) {
         return leaves.stream()
                 .filter(leaf -> leaf.name().equalsIgnoreCase(name))
                 .min(Comparator.comparingInt(Leaf::ordinal))

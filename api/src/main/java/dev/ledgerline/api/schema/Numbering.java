@@ -20,7 +20,7 @@ final class Numbering {
     /** Past every position, and past the ids under which imported files still hold columns that Delta dropped. */
     static final int MADE_UP_IDS = 1 << 30;
 
-    private static final FieldIds NONE = new FieldIds(List.of(), List.of(), 0, MADE_UP_IDS);
+    private static final FieldIds NONE = new FieldIds(List.of(), List.of(), 0, MADE_UP_IDS, null);
 
     private final FieldIds before;
     private final boolean byPosition;
@@ -35,10 +35,10 @@ final class Numbering {
         int greatestKept = Fields.greatestMappingId(schema);
         this.before = before;
         byPosition = before.ids().isEmpty() ? greatestKept == 0 : before.lastColumnId() > 0;
-        taken = new HashSet<>(before.ids());
+        taken = new HashSet<>(before.idsEverUsed());
         lastColumnId = before.lastColumnId();
         lastNestedId = Math.max(before.lastNestedId(), greatestKept);
-        nextKey = before.statisticsKeys().size();
+        nextKey = before.keyCount();
     }
 
     /** Those of a table that is created with this schema. */
@@ -50,7 +50,8 @@ final class Numbering {
     static FieldIds grown(FieldIds before, List<Field> schema, List<Field> wider) {
         Numbering numbering = new Numbering(before, wider);
         numbering.fields(wider, before.nodesOf(schema), true, true);
-        return new FieldIds(numbering.ids, numbering.keys, numbering.lastColumnId, numbering.lastNestedId);
+        return new FieldIds(
+                numbering.ids, numbering.keys, numbering.lastColumnId, numbering.lastNestedId, before.history());
     }
 
     private void fields(List<Field> fields, List<FieldNode> known, boolean areColumns, boolean hasStatistics) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,22 +15,47 @@ import java.util.UUID;
 
 /** Keeps the names and ids under which data files hold a table's columns apart. */
 final class StoredNames {
-    private StoredNames() {}
+
+    private final boolean cameWithMapping;
+    private final String tableId;
+
+    StoredNames(TableDefinition table, String tableId) {
+        this.cameWithMapping = table.cameWithMapping();
+        this.tableId = tableId;
+    }
 
     /**
-     * Gives each new column of a table with column mapping a name that no file can hold yet. Its own may be that of a
-     * renamed column, or of one that was dropped before an import.
+     * Gives a new field a name that no file can hold yet, if its own may be that of a renamed or dropped one. Nobody
+     * knows which were dropped before an import.
      */
-    static List<Field> fresh(List<Field> added, List<Field> existing, String tableId) {
-        if (Fields.all(existing).stream().noneMatch(Field::hasMapping)) {
-            return added;
+    List<Field> fresh(List<Field> added, List<Field> siblings, int parentId, ColumnHistory history) {
+        Set<String> taken = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        history.droppedFrom(parentId).forEach(field -> taken.add(field.physicalName()));
+        for (Field field : added) {
+            if (field.hasMapping() && taken.contains(field.physicalName())) {
+                throw badRequest("Data files hold a dropped column as '%s'. Give '%s' another %s, or none."
+                        .formatted(field.physicalName(), field.name(), Field.PHYSICAL_NAME_KEY));
+            }
         }
+        siblings.forEach(field -> taken.add(field.physicalName()));
+        String seed = tableId + (history.revision() == 0 ? "" : "@" + history.revision()) + "/";
         return added.stream()
-                .map(column -> column.hasMapping()
-                        ? column
-                        : column.withPhysicalName(
-                                "col-" + UUID.nameUUIDFromBytes((tableId + "/" + column.name()).getBytes(UTF_8))))
+                .map(field -> field.hasMapping() || !(cameWithMapping || taken.contains(field.name()))
+                        ? field
+                        : field.withPhysicalName(
+                                "col-" + UUID.nameUUIDFromBytes((seed + field.name()).getBytes(UTF_8))))
                 .toList();
+    }
+
+    /** The field under another name, but stored as before. */
+    Field renamed(Field field, String name) {
+        Map<String, Object> metadata = new LinkedHashMap<>(field.metadata());
+        if (name.equals(field.physicalName()) && !cameWithMapping) {
+            metadata.remove(Field.PHYSICAL_NAME_KEY);
+        } else {
+            metadata.put(Field.PHYSICAL_NAME_KEY, field.physicalName());
+        }
+        return new Field(name, field.type(), field.nullable(), metadata);
     }
 
     /**

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,9 +155,37 @@ public record TableDefinition(
         return UpkeepSettings.AUTOMATIC.equals(properties.get(UpkeepSettings.UPKEEP));
     }
 
-    /** The number of {@link #leaves}, which tells the schemas of one table apart. */
-    public int leafCount() {
-        return countLeaves(schema);
+    List<Leaf> leavesNamed(List<String> names) {
+        List<Leaf> leaves = leaves();
+        return names.stream()
+                .map(name -> IndexedColumns.find("A setting", name, leaves))
+                .toList();
+    }
+
+    public ColumnHistory history() {
+        return Objects.requireNonNullElse(fieldIds == null ? null : fieldIds.history(), ColumnHistory.NONE);
+    }
+
+    /** Two schemas of one table that have the same differ at most by columns that were added at the end. */
+    public int revision() {
+        return history().revision();
+    }
+
+    /** The number of {@link #leaves}, and of those that have been dropped. */
+    public int keyCount() {
+        return fieldIds == null ? countLeaves(schema) : fieldIds.keyCount();
+    }
+
+    /** Tells the schemas of one table apart: each has a greater one than that before it. */
+    public int schemaId() {
+        return keyCount() + revision();
+    }
+
+    /** Whether it had physical names from elsewhere, so that its files may hold dropped columns under any name. */
+    public boolean cameWithMapping() {
+        return revision() > 0
+                ? history().cameWithMapping()
+                : Fields.all(schema).stream().anyMatch(Field::hasMapping);
     }
 
     /** The top-level column with this name, in any letter case. */
@@ -200,7 +229,13 @@ public record TableDefinition(
 
     /** What the table with this id becomes by gaining columns, each of which gets storage of its own. */
     public TableDefinition gaining(List<Field> added, String tableId) {
-        return withColumns(StoredNames.fresh(added, schema, tableId)).requireSeparateStorage();
+        return withColumns(new StoredNames(this, tableId).fresh(added, schema, ColumnHistory.TOP, history()))
+                .requireSeparateStorage();
+    }
+
+    /** Likewise, by changes of its columns. The index, key and clustering columns follow them. */
+    public TableDefinition changing(ColumnChanges changes, String tableId) {
+        return new SchemaEdit(this, changes, tableId).result();
     }
 
     /** Refuses two columns that data files could not tell apart. A stored definition must open even so. */
@@ -211,9 +246,10 @@ public record TableDefinition(
 
     /** The names of the columns that {@code earlier} lacks. */
     public List<String> columnsNotIn(TableDefinition earlier) {
-        return schema.stream()
-                .map(Field::name)
-                .filter(name -> earlier.column(name).isEmpty())
+        Set<Integer> known = Set.copyOf(earlier.numbers().ids());
+        return nodes().stream()
+                .filter(column -> !known.contains(column.id()))
+                .map(column -> column.field().name())
                 .toList();
     }
 

@@ -10,11 +10,14 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.run.WidenedDecimals;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Refuses a run of adds that was written for another table's columns, as its lines would be. Not thread-safe. */
@@ -25,6 +28,10 @@ public final class RunFit {
     private final ActionSchema schema;
     private final Set<StreamId> streams;
     private final List<Integer> possibleKeys;
+
+    /** The keys of dropped leaves, of which a writer that began before may have statistics. */
+    private final BitSet dropped = new BitSet();
+
     private final PartitionParser partitions;
     private final Set<ByteBuffer> passed = new HashSet<>();
     private int keptBytes;
@@ -33,18 +40,28 @@ public final class RunFit {
         schema = ActionSchema.of(table);
         streams = new HashSet<>(schema.streams());
         streams.add(StreamId.SUSPECTS);
+        if (!table.history().widenedIds().isEmpty()) {
+            schema.streams().stream()
+                    .map(WidenedDecimals::narrowOf)
+                    .filter(Objects::nonNull)
+                    .forEach(streams::add);
+        }
         possibleKeys = table.leaves().stream()
                 .filter(leaf -> leaf.type().canBeKey())
                 .map(Leaf::ordinal)
                 .toList();
+        dropped.set(0, table.keyCount());
+        table.leaves().forEach(leaf -> dropped.clear(leaf.ordinal()));
         partitions = new PartitionParser(schema, new Slots(schema, new RowBatch()));
     }
 
     public void checkStreams(Run run) {
-        if (!streams.containsAll(run.streams())) {
+        if (!run.streams().stream()
+                .allMatch(stream ->
+                        streams.contains(stream) || (stream.role().isOfLeaf() && dropped.get(stream.column())))) {
             throw misfit("It has statistics or partition values of columns that this table lacks.");
         }
-        if (!run.keys().columns().allMatch(possibleKeys::contains)) {
+        if (!run.keys().columns().allMatch(leaf -> possibleKeys.contains(leaf) || dropped.get(leaf))) {
             throw misfit("It has keys of columns that this table lacks.");
         }
     }

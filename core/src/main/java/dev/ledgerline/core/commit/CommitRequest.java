@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoredVersion the version that it brings back
  * @param merge the merge that it ends
  * @param imported whether it may remove paths that are not live, to keep the removal records of another log
- * @param columns how many leaves its actions were read by, if the table may have had more by then
+ * @param schemaId that of the columns that its actions were read by, if the table may have had others by then
  * @param checkedSlot as of which it was too young for its key to have been forgotten
  * @param stock if one of Iceberg's writers sent it
  */
@@ -39,7 +39,7 @@ public record CommitRequest(
         @Nullable Long restoredVersion,
         @Nullable RunId merge,
         boolean imported,
-        @Nullable Integer columns,
+        @Nullable Integer schemaId,
         @Nullable Long checkedSlot,
         @Nullable StockAppend stock) {
     private static final int MAX_TEXT_LENGTH = 256;
@@ -96,7 +96,7 @@ public record CommitRequest(
 
     public CommitRequest checkedAt(long slot) {
         return new CommitRequest(
-                tableId, change, options, key, alteration, restoredVersion, merge, imported, columns, slot, stock);
+                tableId, change, options, key, alteration, restoredVersion, merge, imported, schemaId, slot, stock);
     }
 
     public CommitRequest fromStockWriter(StockAppend append) {
@@ -110,8 +110,8 @@ public record CommitRequest(
         return new CommitRequest(tableId, change, options, key, null, null, null, true, null, null, null);
     }
 
-    public CommitRequest readByColumns(int count) {
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, count, null, null);
+    public CommitRequest readBySchema(int id) {
+        return new CommitRequest(tableId, change, options, key, null, null, null, false, id, null, null);
     }
 
     public CommitRequest altering(TableChange how) {
@@ -142,7 +142,7 @@ public record CommitRequest(
 
     /** Whether a coordinator made its runs for this request, so that no other commit can have them. */
     boolean isFromLines() {
-        return columns != null;
+        return schemaId != null;
     }
 
     boolean isFor(TableState state) {

@@ -6,6 +6,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.log.DatedRun;
@@ -177,13 +178,18 @@ public final class Committer {
                 singleUse.advance(table.head().peek());
                 followRead();
             } catch (LedgerlineException e) {
-                if (e.code() != ErrorCode.VERSION_EXPIRED) {
+                if (e.code() != ErrorCode.VERSION_EXPIRED
+                        && !hasReadOtherColumns(table.head().peek())) {
                     throw e;
                 }
                 expired = e;
             }
             gate.pass();
             preparedMillis = table.clock().latestMillis();
+        }
+
+        private boolean hasReadOtherColumns(TableState state) {
+            return options.readVersion() != null && state.hasChangedColumnsSince(options.readVersion());
         }
 
         /** Takes the newest state and returns it, since the commit may have waited. */
@@ -234,10 +240,10 @@ public final class Committer {
             }
             absence.requireCertain();
             long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
-            if (request.columns() != null
-                    && request.columns() != draft.definition().leafCount()) {
+            if (request.schemaId() != null
+                    && request.schemaId() != draft.definition().schemaId()) {
                 // No outcome yet: the sender reads the actions again.
-                throw conflict("The table has gained columns since the actions were read.", draft);
+                throw conflict("The table's columns have changed since the actions were read.", draft);
             }
             return refusal.decide(draft, timeMillis, () -> decideAnew(draft, timeMillis));
         }
@@ -299,6 +305,7 @@ public final class Committer {
 
         private void requireAdmissible(TableState draft) {
             request.requireNext(draft);
+            requireKnownColumns(draft);
             if (request.stock() != null) {
                 request.stock().requireAdmissible(draft, liveAdds(draft));
             }
@@ -341,6 +348,21 @@ public final class Committer {
             }
         }
 
+        /** A write that has read nothing may have any columns that a coordinator can still look up. */
+        private void requireKnownColumns(TableState draft) {
+            Long read = options.readVersion();
+            Long schema = options.schemaVersion();
+            if (schema != null && (schema < 0 || schema > draft.version())) {
+                throw LedgerlineException.notFound(
+                        "The schemaVersion " + schema + " is no version of the table. Nothing was written.");
+            } else if (schema != null && (read != null || schema < draft.oldestVersion())) {
+                ReadCheck.requireSameColumns(draft, schema);
+            }
+            if (read != null) {
+                ReadCheck.requireSameColumns(draft, read);
+            }
+        }
+
         private void requireUnused(TableState draft) {
             if (!request.isFromLines()
                     && change.runs().anyMatch(run -> draft.layout().holds(run.id()))) {
@@ -369,25 +391,29 @@ public final class Committer {
             if (how == null) {
                 return null;
             }
-            TableDefinition wider = draft.definition();
+            TableDefinition next = draft.definition();
+            ColumnChanges changes = how.changeColumns();
+            if (changes != null) {
+                next = next.changing(changes, draft.id());
+            }
 
             if (!how.addColumns().isEmpty()) {
-                wider = wider.gaining(how.addColumns(), draft.id());
+                next = next.gaining(how.addColumns(), draft.id());
             }
             // These may name a new column.
             if (!how.properties().isEmpty()) {
-                wider = wider.withProperties(how.properties());
+                next = next.withProperties(how.properties());
             }
-            if (!how.addColumns().isEmpty()) {
-                requireCreatable(wider);
+            if (!how.addColumns().isEmpty() || changes != null) {
+                requireCreatable(next);
             }
             if (how.indexColumns() != null) {
-                wider = wider.withIndexColumns(how.indexColumns());
+                next = next.withIndexColumns(how.indexColumns());
             }
             if (how.keyColumns() != null) {
-                wider = wider.withKeyColumns(how.keyColumns());
+                next = next.withKeyColumns(how.keyColumns());
             }
-            return how.retention() == null ? wider : wider.withRetention(how.retention());
+            return how.retention() == null ? next : next.withRetention(how.retention());
         }
 
         /** Every coordinator holds the schema whole, so it may not grow past what one request could have created. */

@@ -62,9 +62,20 @@ public final class ReadCheck {
      * that no later alter changes which files it planned.
      */
     public static TableDefinition columnsOf(TableLog table, TableState head, long readVersion) {
+        requireSameColumns(head, readVersion);
         List<String> keyColumns = table.at(head, readVersion).definition().keyColumns();
         TableDefinition newest = head.definition();
         return keyColumns.equals(newest.keyColumns()) ? newest : newest.withKeyColumns(keyColumns);
+    }
+
+    /** @throws LedgerlineException {@code conflict} if a name or a type may now mean something else than it did then */
+    public static void requireSameColumns(TableState state, long version) {
+        if (state.hasChangedColumnsSince(version)) {
+            throw LedgerlineException.conflict(
+                    "Version %d changed the table's columns, and this write rests on those of version %d. Nothing was written. Begin it again."
+                            .formatted(state.revisedVersion(), version),
+                    state.version());
+        }
     }
 
     /** For a write that read the files of {@code readVersion} that may match {@code where}. */

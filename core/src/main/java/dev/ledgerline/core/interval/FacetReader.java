@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.WidenedDecimals;
 
 /** Reads a block's statistics as intervals, one a row. For one thread. */
 public final class FacetReader {
@@ -52,13 +53,13 @@ public final class FacetReader {
         Vector lows = buffers.emptyLows(kind);
         Vector highs = buffers.emptyHighs(kind);
         if (streams.low != null && withLows) {
-            blocks.read(part, streams.low, block, lows);
+            WidenedDecimals.read(blocks, part, streams.low, block, 0, part.blockRows(block), lows);
         }
         if (streams.high != null && withHighs) {
             if (withLows && streams.high.equals(streams.low)) {
                 highs = lows;
             } else {
-                blocks.read(part, streams.high, block, highs);
+                WidenedDecimals.read(blocks, part, streams.high, block, 0, part.blockRows(block), highs);
             }
         }
         Intervals intervals = buffers.emptyIntervals(streams);
@@ -91,7 +92,7 @@ public final class FacetReader {
 
     private Vector pick(Part part, StreamId stream, int block, int[] rows, int count, Vector into) {
         Vector span = buffers.emptyLows(stream.kind());
-        blocks.read(part, stream, block, rows[0], rows[count - 1] + 1, span);
+        WidenedDecimals.read(blocks, part, stream, block, rows[0], rows[count - 1] + 1, span);
         for (int i = 0; i < count; i++) {
             into.copy(i, span, rows[i] - rows[0]);
         }

@@ -5,6 +5,7 @@ import dev.ledgerline.core.run.Bounds;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.WidenedDecimals;
 import java.util.Arrays;
 import java.util.function.Function;
 
@@ -24,8 +25,8 @@ public final class ZoneJudge {
         passed = passed.length < verdicts.length ? new int[verdicts.length] : passed;
         Arrays.fill(verdicts, streams.low == null ? Verdict.ALL : Verdict.NONE);
         if (streams.low != null && streams.high != null) {
-            Bounds lows = bounds.apply(streams.low);
-            Bounds highs = streams.high.equals(streams.low) ? lows : bounds.apply(streams.high);
+            Bounds lows = WidenedDecimals.bounds(bounds, streams.low);
+            Bounds highs = streams.high.equals(streams.low) ? lows : WidenedDecimals.bounds(bounds, streams.high);
             if (mark(verdicts, Verdict.SOME, filter, hulls(streams, lows, highs, from, to)) == 0) {
                 return verdicts;
             }

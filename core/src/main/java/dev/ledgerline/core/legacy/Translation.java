@@ -93,7 +93,8 @@ public final class Translation implements OldFormats {
                 old.dropped(),
                 List.copyOf(keys),
                 List.copyOf(refusals),
-                null);
+                null,
+                0);
     }
 
     private static MergePlan plan(Stored.MergePlan old) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.api.schema.ColumnHistory;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -30,7 +31,9 @@ public final class DefinitionSize {
 
     /** Visits every field. */
     public static long of(TableDefinition definition) {
-        return ofFields(definition.schema());
+        ColumnHistory history = definition.history();
+        return ofFields(definition.schema())
+                + (history.revision() == 0 ? 0 : ofValue(history.formerNames()) + 2 * ofValue(history.dropped()));
     }
 
     private static long ofFields(List<Field> fields) {

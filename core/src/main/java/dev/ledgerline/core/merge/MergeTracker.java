@@ -276,7 +276,9 @@ public final class MergeTracker {
             if (checking.tryLock()) {
                 whileChecking(() -> {
                     TableState state = table.head().peek();
-                    if (state.merge(merge.id()).isEmpty() || (readCheck == null && !mayKeepCheck())) {
+                    if (state.merge(merge.id()).isEmpty()
+                            || state.hasChangedColumnsSince(merge.readVersion())
+                            || (readCheck == null && !mayKeepCheck())) {
                         return 0;
                     }
                     return withReadCheck(state, check -> {
@@ -309,6 +311,7 @@ public final class MergeTracker {
                 if (state.merge(merge.id()).isEmpty()) {
                     return requireCommitted(state, merge.id());
                 }
+                ReadCheck.requireSameColumns(state, merge.readVersion());
                 Results.Whole whole = results().finish(state.version());
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = stated.withReadVersion(merge.readVersion())

@@ -15,6 +15,7 @@ import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.WidenedDecimals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -94,7 +95,7 @@ public final class Summarizer {
             reader.readRecordCounts(part, block, 0, part.blockRows(block), records);
             for (int i = 0; i < values.length; i++) {
                 values[i] = bounds.get(i).kind().newVector();
-                reader.read(part, bounds.get(i), block, values[i]);
+                WidenedDecimals.read(reader, part, bounds.get(i), block, 0, part.blockRows(block), values[i]);
             }
             Arrays.fill(outermost, -1);
         }

@@ -89,6 +89,19 @@ public final class Bounds implements Retained {
         complete.set(zone, other.complete.nextClearBit(from) >= to);
     }
 
+    /** These bounds of 128 bits, made to cover the same zones' other rows, whose values have 64. */
+    Bounds withNarrow(Bounds narrow) {
+        Bounds both = empty(Kind.INT128, zones());
+        WidenedDecimals.copy(narrow.lowest, both.lowest);
+        WidenedDecimals.copy(narrow.highest, both.highest);
+        for (int zone = 0; zone < zones(); zone++) {
+            Vector.Extremes own = lowest.isPresent(zone) ? new Vector.Extremes(zone, zone) : null;
+            both.widen(zone, lowest, own, false);
+            both.widen(zone, highest, own, isComplete(zone) || narrow.isComplete(zone));
+        }
+        return both;
+    }
+
     /** All zones as one. */
     Bounds summary() {
         if (zones() == 1) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Reads chosen statistics of a plan's files. From a remote store it first fetches them side by side. For one thread. */
 public final class StatisticsReader {
@@ -27,8 +28,11 @@ public final class StatisticsReader {
     }
 
     public StatisticsReader(List<StreamId> streams) {
-        this.streams =
-                streams.stream().sorted(Comparator.comparingInt(StreamId::code)).toList();
+        this.streams = streams.stream()
+                .flatMap(
+                        stream -> Stream.concat(Stream.of(stream), Stream.ofNullable(WidenedDecimals.narrowOf(stream))))
+                .sorted(Comparator.comparingInt(StreamId::code))
+                .toList();
         this.bands = Band.over(values, this.streams);
     }
 
@@ -44,6 +48,12 @@ public final class StatisticsReader {
         }
         fetch(all.stream().filter(some -> some.run.isRemote()).toList());
         all.forEach(some -> reader.readBands(some.run, some.slices(), bands, some.rows, some.entries, values));
+        for (StreamId stream : streams) {
+            StreamId narrow = WidenedDecimals.narrowOf(stream);
+            if (narrow != null) {
+                WidenedDecimals.copy(values.vector(narrow), values.vector(stream));
+            }
+        }
         return values;
     }
 

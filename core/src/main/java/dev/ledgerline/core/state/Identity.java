@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     of one of these would meet the next
  * @param refusals the latest of creates and drops, oldest first. Like {@code keys}, they have since moved to the catalog
  * @param successor the catalog record in the log's seal, or null if it has none
+ * @param revisedVersion the last version that changed an existing column, or 0
  */
 public record Identity(
         @Tag("i") String id,
@@ -24,7 +25,8 @@ public record Identity(
         @Tag("x") boolean dropped,
         @Tag("k") List<Key> keys,
         @Tag("r") List<Refusal> refusals,
-        @Tag("n") @Nullable CatalogRecord successor) {
+        @Tag("n") @Nullable CatalogRecord successor,
+        @Tag("c") long revisedVersion) {
     public static final int KEPT_KEYS = 256;
 
     /** The hash of an idempotency key, and the table that its write created or dropped. */
@@ -35,16 +37,25 @@ public record Identity(
     static Identity created(@Nullable Identity before, Entry.Created entry, long slot) {
         List<Key> keys = plus(before == null ? List.of() : before.keys, entry.key(), entry.id());
         return new Identity(
-                entry.id(), slot, entry.definition(), false, keys, before == null ? List.of() : before.refusals, null);
+                entry.id(),
+                slot,
+                entry.definition(),
+                false,
+                keys,
+                before == null ? List.of() : before.refusals,
+                null,
+                0);
     }
 
     Identity after(Entry.Dropped entry) {
-        return new Identity(id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals, null);
+        return new Identity(
+                id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals, null, revisedVersion);
     }
 
     Identity after(Entry.NameRefused entry) {
         Refusal refusal = new Refusal(entry.key(), entry.timeMillis());
-        return new Identity(id, createdSlot, definition, dropped, keys, latest(refusals, refusal), null);
+        return new Identity(
+                id, createdSlot, definition, dropped, keys, latest(refusals, refusal), null, revisedVersion);
     }
 
     public boolean hasRefused(String hash) {
@@ -52,11 +63,12 @@ public record Identity(
     }
 
     Identity after(Entry.Sealed entry) {
-        return new Identity(id, createdSlot, definition, true, keys, refusals, entry.successor());
+        return new Identity(id, createdSlot, definition, true, keys, refusals, entry.successor(), revisedVersion);
     }
 
-    Identity withDefinition(TableDefinition next) {
-        return new Identity(id, createdSlot, next, dropped, keys, refusals, null);
+    Identity withDefinition(TableDefinition next, long version) {
+        long revised = next.revision() == definition.revision() ? revisedVersion : version;
+        return new Identity(id, createdSlot, next, dropped, keys, refusals, null, revised);
     }
 
     /** Later formats keep the key of every create, so no table that has one goes back to format 1. */

@@ -59,6 +59,15 @@ public record TableState(
         return requireIdentity().definition();
     }
 
+    /** Whether a later version than this has renamed, dropped or widened a column, or given a struct a field. */
+    public boolean hasChangedColumnsSince(long earlier) {
+        return Math.max(0, earlier) < revisedVersion();
+    }
+
+    public long revisedVersion() {
+        return requireIdentity().revisedVersion();
+    }
+
     public long createdSlot() {
         return identity == null ? 0 : identity.createdSlot();
     }

@@ -215,7 +215,9 @@ public final class Transitions {
                 commit.version(),
                 commit.timeMillis(),
                 state.sequencer(),
-                definition == null ? state.identity() : state.requireIdentity().withDefinition(definition),
+                definition == null
+                        ? state.identity()
+                        : state.requireIdentity().withDefinition(definition, commit.version()),
                 commit(state.layout(), commit, state.slot()),
                 commit.merge() == null ? state.merges() : without(state.merges(), commit.merge()),
                 epochs,

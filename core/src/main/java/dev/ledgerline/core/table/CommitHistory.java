@@ -1,6 +1,8 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
@@ -28,19 +30,33 @@ final class CommitHistory {
 
     CommitView creation(TableState head) {
         table.versions().requireRetained(head, 0);
-        return new CommitView(creationInfo(head), head.definition(), List.of(), List.of());
+        return new CommitView(creationInfo(head), columnsAt(head, 0), List.of(), List.of());
     }
 
     List<CommitView> commits(TableState head, long first, long last) {
         table.versions().requireRetained(head, first);
         List<CommitView> found = new ArrayList<>();
         AtomicLong bytes = new AtomicLong();
+        TableDefinition atFirst = columnsAt(head, first);
         table.versions().forEachWhile(head, first - 1, Math.min(last, head.version()), commit -> {
             Change change = commit.change();
-            found.add(new CommitView(commit.info(), head.definition(), open(change.adds()), open(change.removes())));
+            TableDefinition columns =
+                    found.isEmpty() ? atFirst : found.get(found.size() - 1).definition();
+            if (commit.definition() != null && head.hasChangedColumnsSince(first)) {
+                columns = commit.definition();
+                bytes.addAndGet(DefinitionSize.of(columns));
+            }
+            found.add(new CommitView(commit.info(), columns, open(change.adds()), open(change.removes())));
             return bytes.addAndGet(VIEW_BYTES + commit.change().inlineBytes()) < COMMITS_AT_ONCE_BYTES;
         });
         return found;
+    }
+
+    /** The newest columns serve for any version since the last change of an existing one. */
+    private TableDefinition columnsAt(TableState head, long version) {
+        return head.hasChangedColumnsSince(version)
+                ? table.at(head, version, TableState::definition)
+                : head.definition();
     }
 
     /** Like {@link #readable}, but never passes a list off as whole that lost slots have cut short. */
@@ -66,15 +82,15 @@ final class CommitHistory {
         return List.copyOf(commits);
     }
 
-    /** The number of columns after each version that brought a definition. */
-    Map<Long, Integer> columnCounts(TableState head, long after, long last) {
-        Map<Long, Integer> counts = new HashMap<>();
+    /** The schema's id after each version that brought a definition. */
+    Map<Long, Integer> schemaIds(TableState head, long after, long last) {
+        Map<Long, Integer> ids = new HashMap<>();
         table.versions().forEach(head, after, last, commit -> {
             if (commit.definition() != null) {
-                counts.put(commit.version(), commit.definition().leaves().size());
+                ids.put(commit.version(), commit.definition().schemaId());
             }
         });
-        return counts;
+        return ids;
     }
 
     private CommitInfo creationInfo(TableState head) {

@@ -146,7 +146,7 @@ final class Commits {
     /** The lines are read by the columns that this process knows of, and again if the sequencer knows better. */
     Pending<CommitResult> commitLines(byte[] lines, int length, CommitOptions options) {
         TableState known = table.head().peek();
-        if (!known.exists() || !pin.allows(known.id())) {
+        if (!known.exists() || !pin.allows(known.id()) || Repeats.statesOtherColumns(known, options)) {
             return Pending.done(commitAt(table.current(), lines, length, options));
         }
         return Pending.begin(() -> {
@@ -155,7 +155,7 @@ final class Commits {
                             read(known, ActionSchema.of(known.definition()), lines, length),
                             options,
                             storage.platform());
-                    return send(known, request.readByColumns(known.definition().leafCount()));
+                    return send(known, request.readBySchema(known.definition().schemaId()));
                 })
                 .map(result -> {
                     pin.require(known.id());
@@ -235,7 +235,7 @@ final class Commits {
     long alter(TableChange change, CommitOptions options) {
         if (change.changesNothing()) {
             throw LedgerlineException.badRequest(
-                    "Give columns to add, a retention, properties, indexColumns or keyColumns.");
+                    "Give columns to add or change, a retention, properties, indexColumns or keyColumns.");
         }
         CommitRequest request = CommitRequest.of(table.current().id(), Change.EMPTY, options, storage.platform());
         return versionOf(request.altering(change));

@@ -193,6 +193,7 @@ public final class Merges {
     public ChangeBuilder newResult(String id) {
         RunId merge = parse(id);
         TableState head = requireKnown(merge);
+        head.merge(merge).ifPresent(open -> ReadCheck.requireSameColumns(head, open.readVersion()));
         return new ChangeBuilder(head.definition(), storage.runs(), merge.bornSlot(), storage.resources());
     }
 

@@ -11,6 +11,7 @@ import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.commit.ReadCheck;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.sequence.TableLog;
@@ -47,22 +48,34 @@ final class Repeats {
                         .findIn(state.layout()));
     }
 
-    /** How actions with this key are to be read: by the columns of the first copy's version, or by the newest. */
+    /** How actions are to be read: by the columns that they state, or those of the first copy's version, or the newest. */
     ActionSchema schemaFor(TableState head, CommitOptions options) {
         Receipt earlier = find(head, options);
-        return earlier == null
-                ? ActionSchema.of(head.definition())
-                : ActionSchema.ofRepeat(
-                        Objects.requireNonNullElse(definitionAt(head, earlier.version()), head.definition()));
+        TableDefinition columns = null;
+        if (statesOtherColumns(head, options)) {
+            long version = Objects.requireNonNull(options.schemaVersion());
+            columns = definitionAt(head, version);
+            if (columns == null && earlier == null) {
+                ReadCheck.requireSameColumns(head, version);
+            }
+        } else if (earlier != null) {
+            columns = definitionAt(head, earlier.version());
+        }
+        columns = Objects.requireNonNullElse(columns, head.definition());
+        return earlier == null ? ActionSchema.of(columns) : ActionSchema.ofRepeat(columns);
+    }
+
+    static boolean statesOtherColumns(TableState state, CommitOptions options) {
+        return options.schemaVersion() != null && state.hasChangedColumnsSince(options.schemaVersion());
     }
 
     /** The answer if {@code change} is the earlier one but for statistics of columns that the table has gained. */
     @Nullable
     CommitResult answerByFewerColumns(TableState head, Change change, Receipt earlier) {
-        int leaves = head.definition().leaves().size();
+        int leaves = head.definition().keyCount();
         TableDefinition oldest =
                 earlier.version() < head.oldestVersion() ? null : definitionAt(head, head.oldestVersion());
-        int fewest = oldest == null ? 1 : oldest.leaves().size();
+        int fewest = oldest == null ? 1 : oldest.keyCount();
         if (fewest == leaves) {
             return null;
         }

@@ -332,12 +332,12 @@ public final class Table {
         return withHead((on, head) -> on.history.readable(head, beforeVersion, limit));
     }
 
-    /** How many columns there were at the retained version {@code first}, and after each alter up to {@code last}. */
-    public NavigableMap<Long, Integer> columnCounts(long first, long last) {
-        NavigableMap<Long, Integer> counts = new TreeMap<>();
-        counts.put(first, read(At.version(first)).definition().leaves().size());
-        counts.putAll(withHead((on, head) -> on.history.columnCounts(head, first, last)));
-        return counts;
+    /** The schema's id at the retained version {@code first}, and after each alter up to {@code last}. */
+    public NavigableMap<Long, Integer> schemaIds(long first, long last) {
+        NavigableMap<Long, Integer> ids = new TreeMap<>();
+        ids.put(first, read(At.version(first)).definition().schemaId());
+        ids.putAll(withHead((on, head) -> on.history.schemaIds(head, first, last)));
+        return ids;
     }
 
     /**

@@ -97,7 +97,7 @@ final class DeltaSchema {
             settings.put("delta.columnMapping.mode", "name");
             settings.put(
                     "delta.columnMapping.maxColumnId",
-                    Collections.max(table.numbers().ids()).toString());
+                    Collections.max(table.numbers().idsEverUsed()).toString());
         }
         JsonNode schema = Json.mapper().valueToTree(new DataType.Struct(columns));
         addEmptyMetadata(schema);

@@ -214,7 +214,8 @@ public final class Append {
         return table.withId(info.id())
                 .commitForResult(
                         guard.apply(Actions.of(entries, List.of())),
-                        commit.operation() == null ? commit.withOperation("append") : commit);
+                        (commit.operation() == null ? commit.withOperation("append") : commit)
+                                .withSchemaVersion(info.version()));
     }
 
     private boolean hasEpoch(TableInfo info) {

@@ -4,6 +4,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.duck.Types;
@@ -37,6 +38,7 @@ public final class ExtraFields {
 
     private final List<Field> known;
     private final List<String> names;
+    private final ChangedColumns changed;
 
     /** The table's columns, each with the extra fields inside it, and then the extra columns. */
     private List<Field> widened;
@@ -50,6 +52,7 @@ public final class ExtraFields {
                 .toList();
         names = table.schema().stream().map(Field::name).toList();
         widened = known;
+        changed = ChangedColumns.of(table);
     }
 
     /** Divides files so that those which go together agree on the types of their extra fields. Mostly all do. */
@@ -144,7 +147,7 @@ public final class ExtraFields {
                 .filter(column -> !column.isVoid())
                 .map(column -> Field.of(column.name(), column.type()))
                 .toList();
-        List<Field> own = union(known, stored);
+        List<Field> own = union(known, changed.withoutDropped(stored));
         List<Field> both = union(widened, own);
         if (!groups.isEmpty()
                 && !Reshape.differences(new DataType.Struct(own), new DataType.Struct(both), "")

@@ -4,6 +4,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
@@ -45,6 +46,7 @@ public final class FileScan {
     private final TableDefinition table;
     private final List<LocalFile> files;
     private final List<ParquetGroup> groups;
+    private final ChangedColumns changed;
 
     /** Reads the files' footers. */
     public FileScan(Engine engine, TableDefinition table, List<LocalFile> files) {
@@ -57,6 +59,7 @@ public final class FileScan {
         this.table = table;
         this.files = files;
         this.groups = groups;
+        this.changed = ChangedColumns.of(table);
     }
 
     public static String of(Engine engine, TableDefinition table, List<LocalFile> files) {
@@ -64,7 +67,9 @@ public final class FileScan {
     }
 
     public static String withFileNumbers(Engine engine, TableDefinition table, List<LocalFile> files) {
-        List<String> columns = table.schema().stream().map(Field::physicalName).toList();
+        List<String> columns =
+                new ArrayList<>(ChangedColumns.of(table).shownNames().values());
+        table.schema().forEach(column -> columns.add(column.physicalName()));
         return new FileScan(engine, table, files, ParquetGroup.reading(engine, LocalFile.open(files), REMEDY, columns))
                 .numberedRows();
     }
@@ -122,6 +127,7 @@ public final class FileScan {
     }
 
     private String value(ParquetGroup group, Field column) {
+        changed.requireNoMisnaming(group.files().get(0).name(), group.schema(), column.physicalName());
         return table.partitionBy().contains(column.name()) ? partitionValue(group, column) : storedValue(group, column);
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.BiPredicate;
 
 /**
  * Writes the SQL that turns a value of one type into another, through any nesting, and that refuses a null where the
@@ -54,9 +55,17 @@ public final class Reshape {
 
     /** Says where two types differ, other than by fields that one of them lacks. */
     public static List<String> differences(DataType from, DataType to, String column) {
+        return differences(from, to, column, (one, other) -> false);
+    }
+
+    /** The same, but for the pairs of scalar types that are {@code accepted}. */
+    public static List<String> differences(
+            DataType from, DataType to, String column, BiPredicate<DataType, DataType> accepted) {
         List<String> differences = new ArrayList<>();
         Scalars note = (value, one, other, path) -> {
-            differences.add("the column '%s' is a %s, but the table's is a %s".formatted(path, one, other));
+            if (!accepted.test(one, other)) {
+                differences.add("the column '%s' is a %s, but the table's is a %s".formatted(path, one, other));
+            }
             return value;
         };
         selecting(note).value("", from, to, column);

@@ -57,6 +57,10 @@ final class MergeDriver {
 
     private final RewriteOptions options;
     private final String tableId;
+
+    /** That of the columns which the work names. */
+    private final int revision;
+
     private final FutureTask<Store> opening;
 
     MergeDriver(LedgerlineClient client, TableClient table, TableInfo info, RewriteOptions options) {
@@ -64,6 +68,7 @@ final class MergeDriver {
         this.table = table;
         this.options = options;
         tableId = info.id();
+        revision = info.definition().revision();
         start = table.position();
         // An S3 client takes half a second to load, in which the caller can read its source.
         opening = new FutureTask<>(() -> new TableFolder(info.location()).store());
@@ -78,7 +83,7 @@ final class MergeDriver {
     RewriteReport change(String operation, String where, Work work) {
         Store store = store();
         return repeat(() -> {
-            TableInfo read = table.describe();
+            TableInfo read = withSameColumns(table.describe());
             return complete(store, read, open(read, operation, where, work), work, staging -> {});
         });
     }
@@ -106,7 +111,7 @@ final class MergeDriver {
             TableInfo read;
             MergeInfo opened;
             try {
-                read = table.describe();
+                read = withSameColumns(table.describe());
                 opened = open(read, Work.UPSERT, Cores.await(sendKeys), work);
             } catch (LedgerlineException e) {
                 discard(source, () -> notes.withdraw(noteNames));
@@ -129,7 +134,16 @@ final class MergeDriver {
         }
     }
 
-    private static RewriteReport repeat(Supplier<RewriteReport> merge) {
+    private TableInfo withSameColumns(TableInfo read) {
+        if (read.definition().revision() != revision) {
+            throw LedgerlineException.conflict(
+                    "The table's columns have been changed since this command began. Nothing was changed. Run it again.",
+                    read.version());
+        }
+        return read;
+    }
+
+    private RewriteReport repeat(Supplier<RewriteReport> merge) {
         for (int attempt = 1; ; attempt++) {
             long start = System.nanoTime();
             try {
@@ -138,6 +152,7 @@ final class MergeDriver {
                 if (e.code() != ErrorCode.CONFLICT || attempt == MAX_ATTEMPTS) {
                     throw e;
                 }
+                withSameColumns(table.describe());
                 // In proportion to the work, so that rivals come out one after another whatever their size.
                 long millis =
                         attempt * Duration.ofNanos(System.nanoTime() - start).toMillis();
@@ -167,7 +182,9 @@ final class MergeDriver {
         Staging staging = new Staging(store, opened.id());
         try {
             prepare.accept(staging);
-            TableInfo read = described.version() == opened.readVersion() ? described : Task.asRead(table, opened);
+            TableInfo read = described.version() == opened.readVersion()
+                    ? described
+                    : withSameColumns(Task.asRead(table, opened));
             try {
                 completeTasks(read, opened, work, staging);
             } catch (LedgerlineException e) {

@@ -285,6 +285,7 @@ final class Packing {
                     .withWhere("FALSE")
                     .withBesideMerges(planned.merges())
                     .withStoredAfter(start)
+                    .withSchemaVersion(read.version())
                     .withOperation("optimize")
                     .withAuthor(settings.author);
             stored = null;

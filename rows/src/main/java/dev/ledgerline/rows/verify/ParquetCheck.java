@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.DataFileCheck;
@@ -155,12 +156,17 @@ public final class ParquetCheck implements DataFileCheck {
 
     /** A query would convert the values that fit, but other engines do not. */
     private static Optional<String> mistypedColumn(TableDefinition table, ParquetGroup group) {
+        List<Field> widened = table.nodes().stream()
+                .filter(column ->
+                        column.all().map(FieldNode::id).anyMatch(table.history().widenedIds()::contains))
+                .map(FieldNode::field)
+                .toList();
         StoredSchema schema = group.schema();
         return table.schema().stream()
                 .filter(column -> !table.partitionBy().contains(column.name()))
                 .flatMap(column -> schema.column(column.physicalName()).stream()
                         .filter(stored -> !stored.isVoid() && !fitsByBounds(group, stored, column))
-                        .flatMap(stored -> differences(stored, column)))
+                        .flatMap(stored -> differences(stored, column, widened.contains(column))))
                 .findFirst();
     }
 
@@ -175,10 +181,15 @@ public final class ParquetCheck implements DataFileCheck {
                         .allMatch(file -> StoredTypes.misfit(file, column).isEmpty());
     }
 
-    private static Stream<String> differences(StoredColumn stored, Field column) {
+    private static Stream<String> differences(StoredColumn stored, Field column, boolean wasWidened) {
         return Stream.concat(
                 stored.nonstandardType().stream().map(type -> "the column '%s' holds a %s, but the table's is a %s"
                         .formatted(column.name(), type, column.type())),
-                Reshape.differences(stored.type(), Types.physical(column.type()), column.name()).stream());
+                Reshape.differences(
+                        stored.type(),
+                        Types.physical(column.type()),
+                        column.name(),
+                        (from, to) -> wasWidened && from.widensTo(to))
+                        .stream());
     }
 }

@@ -10,6 +10,7 @@ import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
@@ -67,7 +68,7 @@ record Appends(Resources resources, WaitingThreads readers) {
                     "To Iceberg's writers this table is read-only. Allow their appends with 'ledgerline alter %s --property %s=true'."
                             .formatted(table.name(), TableProperties.ICEBERG_APPENDS));
         }
-        try (ChangeBuilder builder = table.newChange()) {
+        try (ChangeBuilder builder = table.newChange(ActionSchema.of(info.definition()))) {
             // S3 without the disk cache, which is for metadata. Opening a directory would read the list of mounts.
             Store own = table.folder();
             Store folder = own.isRemote() ? Stores.open(info.location()) : own;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.ledgerline.api.schema.ColumnHistory;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldIds;
@@ -14,11 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table's columns in Iceberg's terms. Each change of a schema adds leaves, whose keys count on from those before, so
- * the number of leaves serves as the schema's id.
+ * A table's columns in Iceberg's terms. Within one revision, each change adds leaves whose keys count on from those
+ * before, so a schema's id tells which of them it has.
  */
 final class IcebergSchema {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
@@ -27,34 +29,44 @@ final class IcebergSchema {
     private final TableDefinition table;
     private final FieldIds numbers;
     private final List<FieldNode> columns;
+    private final Map<Integer, List<ColumnHistory.Dropped>> dropped;
     private final Map<Integer, JsonNode> defaults = new HashMap<>();
 
     IcebergSchema(TableDefinition table) {
         this.table = table;
         numbers = table.numbers();
         columns = table.nodes();
+        dropped = table.history().dropped().stream().collect(Collectors.groupingBy(ColumnHistory.Dropped::parentId));
     }
 
     int id() {
-        return numbers.statisticsKeys().size();
+        return table.schemaId();
+    }
+
+    /** Whether {@link #schema} can make all of the table's earlier schemas. */
+    boolean hasOnlyGrown() {
+        return table.revision() == 0;
     }
 
     int lastColumnId() {
-        return Math.max(numbers.lastNestedId(), Collections.max(numbers.ids()));
+        return Math.max(numbers.lastNestedId(), Collections.max(numbers.idsEverUsed()));
     }
 
     int lastPartitionId() {
         return FIRST_PARTITION_ID + table.partitionBy().size() - 1;
     }
 
-    /** The schema as it was when the table had {@code id} leaves. */
+    /** The schema with this id, which is of the same revision. */
     ObjectNode schema(int id) {
-        return JSON.objectNode().put("type", "struct").put("schema-id", id).set("fields", fields(columns, id));
+        return JSON.objectNode()
+                .put("type", "struct")
+                .put("schema-id", id)
+                .set("fields", fields(columns, id - table.revision()));
     }
 
-    /** Has an entry for each field and each member of a list or map, in the table's order. */
+    /** Has an entry for each field and each member of a list or map, in the table's order, and then for the dropped ones. */
     JsonNode nameMapping() {
-        return mapping(columns);
+        return mapping(columns, ColumnHistory.TOP);
     }
 
     /** Gives the partition columns a value for the files that lack them, where {@code byType} has one. */
@@ -85,16 +97,22 @@ final class IcebergSchema {
         return columns.get(table.schema().indexOf(column)).id();
     }
 
-    private static ArrayNode mapping(List<FieldNode> nodes) {
+    /** One mapping serves all snapshots, and the earlier ones read the dropped fields. */
+    private ArrayNode mapping(List<FieldNode> nodes, int parentId) {
         ArrayNode mapping = JSON.arrayNode();
-        for (FieldNode node : nodes) {
-            ObjectNode entry = mapping.addObject().put("field-id", node.id());
-            entry.putArray("names").add(node.field().physicalName());
-            if (!node.children().isEmpty()) {
-                entry.set("fields", mapping(node.children()));
-            }
-        }
+        nodes.forEach(node -> addTo(mapping, node.id(), node.field().physicalName(), node.children()));
+        dropped.getOrDefault(parentId, List.of())
+                .forEach(field -> addTo(mapping, field.id(), field.physicalName(), List.of()));
         return mapping;
+    }
+
+    private void addTo(ArrayNode mapping, int id, String name, List<FieldNode> children) {
+        ObjectNode entry = mapping.addObject().put("field-id", id);
+        entry.putArray("names").add(name);
+        ArrayNode inside = mapping(children, id);
+        if (!inside.isEmpty()) {
+            entry.set("fields", inside);
+        }
     }
 
     /** Every field is optional: nothing checks that the writers of data files kept nulls out. */

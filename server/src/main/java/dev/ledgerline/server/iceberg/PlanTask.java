@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter Iceberg's JSON
  * @param columns the positions of those that the scan reads, as bits in hexadecimal. Null stands for all
+ * @param namesAreOfVersion whether the filter is known to name the columns of this version
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PlanTask(
@@ -25,6 +26,7 @@ record PlanTask(
         String filter,
         @Nullable String columns,
         Reader reader,
+        boolean namesAreOfVersion,
         @Nullable String from,
         @Nullable String to) {
     PlanTask {
@@ -43,6 +45,10 @@ record PlanTask(
         BitSet all = new BitSet();
         all.set(0, tableColumns);
         return all;
+    }
+
+    PlanTask within(@Nullable String first, @Nullable String end) {
+        return new PlanTask(tableId, version, filter, columns, reader, namesAreOfVersion, first, end);
     }
 
     KeyRange range() {

@@ -10,6 +10,8 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.plan.HeldCondition;
@@ -69,11 +71,28 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             Table table = name.open(ledger, exchange);
             TableInfo newest = table.describe(At.newest());
             Reader reader = Reader.of(exchange, request);
-            String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), newest.schema(), reader));
+            if (reader == Reader.PYICEBERG) {
+                IcebergFilter.requireNarrowLiterals(parse(filter), newest.definition());
+            }
+            // PyIceberg binds a filter to the columns that it has loaded, whichever snapshot it reads.
+            boolean namesAreOfVersion = request.hasNonNull("snapshot-id") && reader != Reader.PYICEBERG;
             At loaded = LoadedVersion.of(exchange, newest).orElse(name.at());
-            List<PlanTask> pages = table.reading(
-                    snapshotOf(request, loaded, OwnSnapshot.of(exchange)),
-                    view -> pages(view, filter, columns, reader));
+            List<PlanTask> pages = table.reading(snapshotOf(request, loaded, OwnSnapshot.of(exchange)), view -> {
+                List<Field> schema = shown(table, newest, view).schema();
+                String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), schema, reader));
+                return pages(
+                        view,
+                        newest,
+                        new PlanTask(
+                                view.tableId(),
+                                view.version(),
+                                filter,
+                                columns,
+                                reader,
+                                namesAreOfVersion,
+                                null,
+                                null));
+            });
             String planId = UUID.randomUUID().toString();
             if (pages.size() == 1) {
                 send(exchange, table, newest, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");
@@ -111,26 +130,32 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         return At.version(own != null && own.id() == id ? own.version() : id);
     }
 
-    private List<PlanTask> pages(View view, String filter, String columns, Reader reader) {
+    /** The columns with which a client reads a version: the newest, unless some have been changed since. */
+    private static TableInfo shown(Table table, TableInfo newest, View view) {
+        return view.definition().revision() == newest.definition().revision()
+                ? newest
+                : table.describe(At.version(view.version()));
+    }
+
+    private List<PlanTask> pages(View view, TableInfo newest, PlanTask whole) {
         Splits splits;
-        try (HeldCondition where = conditionOf(filter, view)) {
+        try (HeldCondition where = conditionOf(whole, view, newest)) {
             splits = ledger.planner().splitEvery(view.files(), where.condition(), FILES_PER_PAGE);
         }
-        int mostPages =
-                Math.max(1, TOKEN_LIST_BYTES / (2 * (filter.length() + columns.length()) + GUESSED_RANGE_BYTES));
+        int mostPages = Math.max(
+                1,
+                TOKEN_LIST_BYTES
+                        / (2
+                                        * (whole.filter().length()
+                                                + String.valueOf(whole.columns())
+                                                        .length())
+                                + GUESSED_RANGE_BYTES));
         int rangesEach = (splits.ranges().size() + mostPages - 1) / mostPages;
         List<PlanTask> pages = new ArrayList<>();
         for (int first = 0; first < splits.ranges().size(); first += rangesEach) {
             int last = Math.min(first + rangesEach, splits.ranges().size()) - 1;
             String from = splits.ranges().get(first).from();
-            pages.add(new PlanTask(
-                    view.tableId(),
-                    view.version(),
-                    filter,
-                    columns,
-                    reader,
-                    from,
-                    splits.ranges().get(last).to()));
+            pages.add(whole.within(from, splits.ranges().get(last).to()));
         }
         return pages;
     }
@@ -145,42 +170,48 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                     }
                     Listing.Source files = ScanSource.open(
                             table,
-                            conditionOf(page.filter(), view),
-                            condition -> scan(table, newest, view, condition, page, fields));
+                            conditionOf(page, view, newest),
+                            condition -> scan(table, shown(table, newest, view), view, condition, page, fields));
                     reply.accept(new WithoutFirstComma(ChargedSource.of(files, view, resources.cache())));
                     return view;
                 }));
     }
 
-    private Scan scan(Table table, TableInfo newest, View view, Condition condition, PlanTask page, String fields) {
+    private Scan scan(Table table, TableInfo shown, View view, Condition condition, PlanTask page, String fields) {
         // Before the reply begins, since one that breaks off could not say why.
         Queue<Selection> planned = new ConcurrentLinkedQueue<>();
         ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
         JsonNode filter = parse(page.filter());
-        CheckedPage checked = new FileCheck(resources, readers, newest, page.reader())
+        CheckedPage checked = new FileCheck(resources, readers, shown, page.reader())
                 .requireReadable(
                         planned,
-                        page.selectedAmong(newest.schema().size()),
-                        SelectedColumns.inFilter(filter, newest.schema()),
-                        IcebergFilter.testedForNull(filter, newest.definition()));
+                        page.selectedAmong(shown.schema().size()),
+                        SelectedColumns.inFilter(filter, shown.schema()),
+                        IcebergFilter.testedForNull(filter, shown.definition()));
         boolean withDeletes = !checked.misplaced().isEmpty();
         TaskFormat format = new TaskFormat(
                 fields,
                 view.definition(),
-                newest,
+                shown,
                 Residual.of(filter, view.definition()),
                 page.reader(),
                 checked,
-                withDeletes ? EmptyDeletes.provide(table, newest) : null);
+                withDeletes ? EmptyDeletes.provide(table, shown) : null);
         return ledger.planner().scan(view.files(), condition, page.range(), format);
     }
 
-    private HeldCondition conditionOf(String filter, View view) {
-        return ledger.planner()
-                .parse(
-                        filter,
-                        () -> Condition.of(
-                                IcebergFilter.translate(parse(filter), view.definition()), view.definition()));
+    private HeldCondition conditionOf(PlanTask page, View view, TableInfo newest) {
+        TableDefinition columns = view.definition();
+        return ledger.planner().parse(page.filter(), () -> {
+            JsonNode filter = parse(page.filter());
+            // A scan that names no version may have met a later one.
+            TableDefinition latest = view.version() >= newest.version() ? columns : newest.definition();
+            return Condition.of(
+                    page.namesAreOfVersion()
+                            ? IcebergFilter.translate(filter, columns)
+                            : IcebergFilter.translateForAnySchema(filter, columns, latest),
+                    columns);
+        });
     }
 
     private static JsonNode parse(String json) {

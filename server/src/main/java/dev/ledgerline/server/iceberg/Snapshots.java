@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The snapshots in a table's metadata: the recent versions, and before them the older ones that hold a stream's mark.
  * Each is the parent of the next, so a stream finds its mark among the ancestors of the newest.
  */
-record Snapshots(TableInfo info, ColumnCounts columns, String manifestList) {
+record Snapshots(TableInfo info, SchemaIds schemaIds, String manifestList) {
     /**
      * Writes text, since a tree of nodes would take a third of a busy coordinator's time.
      *
@@ -60,7 +60,7 @@ record Snapshots(TableInfo info, ColumnCounts columns, String manifestList) {
 
     private String jsonOf(long id, Shown shown, String furtherFields) {
         return "{\"snapshot-id\":" + id + ",\"sequence-number\":" + shown.version + ",\"timestamp-ms\":"
-                + shown.timeMillis + ",\"schema-id\":" + columns.at(shown.version) + furtherFields
+                + shown.timeMillis + ",\"schema-id\":" + schemaIds.at(shown.version) + furtherFields
                 + ",\"summary\":{\"operation\":\"" + shown.operation + '"' + shown.summary + "}}";
     }
 

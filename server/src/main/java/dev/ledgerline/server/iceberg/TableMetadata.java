@@ -4,9 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.log.StreamMark;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
@@ -19,6 +24,7 @@ import dev.ledgerline.server.routes.JsonList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +44,10 @@ final class TableMetadata {
     private final Table table;
     private final TableInfo info;
     private final IcebergSchema schema;
-    private final ColumnCounts columns;
+    private final SchemaIds columns;
     private final int specId;
 
-    private TableMetadata(Table table, TableInfo info, ColumnCounts columns, boolean forPyIceberg) {
+    private TableMetadata(Table table, TableInfo info, SchemaIds columns, boolean forPyIceberg) {
         this.columns = columns;
         this.specId = specId(info, forPyIceberg);
         this.table = table;
@@ -68,7 +74,7 @@ final class TableMetadata {
     static Listing.Source load(Table table, MarkedVersion version, Audience audience, Cache cache) {
         TableInfo info = version.info();
         TableMetadata metadata =
-                new TableMetadata(table, info, ColumnCounts.upTo(table, info, cache), audience.isPyIceberg);
+                new TableMetadata(table, info, SchemaIds.upTo(table, info, cache), audience.isPyIceberg);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
         reply.put("metadata-location", locationOf(info, audience.own));
         reply.putObject("config").put("scan-planning-mode", "server");
@@ -78,7 +84,7 @@ final class TableMetadata {
         String whole = reply.toString();
         String opening = whole.substring(0, whole.length() - "}}".length()) + ",\"schemas\":[";
         long heldBytes = (long) BYTES_PER_FIELD * info.definition().leaves().size() + opening.length();
-        return new JsonList(opening, metadata.schemas().iterator(), "]}}", cache, heldBytes);
+        return new JsonList(opening, metadata.schemas(cache).iterator(), "]}}", cache, heldBytes);
     }
 
     /**
@@ -89,9 +95,9 @@ final class TableMetadata {
     static void provideFile(Table table, TableInfo info, Store folder) {
         String name = FOLDER + fileOf(info);
         if (folder.size(name) < 0) {
-            TableMetadata newest = new TableMetadata(table, info, ColumnCounts.unaltered(info, info.version()), false);
+            TableMetadata newest = new TableMetadata(table, info, SchemaIds.unaltered(info, info.version()), false);
             ObjectNode metadata = newest.withoutSchemas(new Audience(1, false, false, null), List.of(), null);
-            newest.schemas().forEach(metadata.putArray("schemas")::add);
+            metadata.putArray("schemas").add(EmptyDeletes.schema()).add(newest.schema.schema(newest.schema.id()));
             folder.create(name, ByteBuffer.wrap(Json.toBytes(metadata)));
         }
     }
@@ -176,9 +182,34 @@ final class TableMetadata {
     }
 
     /** Each is made when it is taken. A client takes only snapshots from the longer list, so these cover that too. */
-    private Stream<JsonNode> schemas() {
+    private Stream<JsonNode> schemas(Cache cache) {
         return Stream.concat(
                 Stream.of(EmptyDeletes.schema()),
-                columns.allUpTo(info.version()).stream().map(schema::schema));
+                columns.allUpTo(info.version()).entrySet().stream()
+                        .map(last -> schemaAt(last.getKey(), last.getValue(), cache))
+                        .filter(Objects::nonNull));
     }
+
+    /** Null if the version cannot be read, which must not stop queries of the newest. */
+    private @Nullable JsonNode schemaAt(int id, long version, Cache cache) {
+        if (id == schema.id() || schema.hasOnlyGrown()) {
+            return schema.schema(id);
+        }
+        EarlierSchema key = new EarlierSchema(info.location(), info.id(), id);
+        TableDefinition earlier = cache.peek(key);
+        if (earlier == null) {
+            try {
+                earlier = table.describe(At.version(version)).definition();
+            } catch (LedgerlineException e) {
+                if (e.code() != ErrorCode.VERSION_EXPIRED && e.code() != ErrorCode.CORRUPT) {
+                    throw e;
+                }
+                return null;
+            }
+            cache.put(key, earlier, DefinitionSize.of(earlier));
+        }
+        return new IcebergSchema(earlier).schema(id);
+    }
+
+    private record EarlierSchema(String location, String tableId, int id) {}
 }

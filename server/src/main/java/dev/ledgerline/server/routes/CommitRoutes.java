@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits and restores. */
 record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
-            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter";
+            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter&schemaVersion";
 
     record RestoreRequest(@Nullable Long version) {}
 
@@ -107,6 +107,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.flag("refuseRemoved"),
                 Tables.storedAfter(exchange),
                 query.optionalNames("besideMerges"),
+                query.optionalNumber("schemaVersion"),
                 exchange.access().sender());
     }
 

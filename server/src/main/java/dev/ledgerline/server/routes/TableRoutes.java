@@ -70,6 +70,12 @@ record TableRoutes(Tables tables, Admission lanes) {
     private void alter(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), TableChange.class, change -> {
             change.addColumns().forEach(TableRoutes::requireNullable);
+            if (change.changeColumns() != null) {
+                change.changeColumns()
+                        .addFields()
+                        .values()
+                        .forEach(fields -> fields.forEach(TableRoutes::requireNullable));
+            }
             CommitOptions options = CommitOptions.NONE
                     .withIdempotencyKey(CommitRoutes.keyOf(exchange))
                     .withSender(exchange.access().sender());

@@ -9,6 +9,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -141,6 +142,56 @@ class StockSparkTest extends StockSpark {
         assertThat(same("SELECT id FROM by_" + column + " WHERE " + where))
                 .isNotEmpty()
                 .hasSizeLessThan(12);
+    }
+
+    @Test
+    void changedColumnsReadTheSameAndEarlierVersionsKeepTheirs() throws IOException {
+        append("changed", batch(0, 8), "ok");
+        Path withoutIds = Path.of(client.table("changed").describe().location(), "plain.parquet");
+        Files.copy(batch(9, 10), withoutIds);
+        rows.register("changed", List.of(withoutIds.toString()), AppendOptions.DEFAULTS);
+        List<String> before = same("SELECT * FROM changed");
+        client.table("changed")
+                .alter(new TableChange(
+                        List.of(Field.of("region", DataType.Primitive.STRING)),
+                        null,
+                        null,
+                        null,
+                        null,
+                        new ColumnChanges(
+                                Map.of("id", "big", "big", "id"),
+                                List.of("region", "box.inner"),
+                                Map.of(
+                                        "whole",
+                                        DataType.Primitive.LONG,
+                                        "tiny",
+                                        DataType.Primitive.LONG,
+                                        "ratio",
+                                        DataType.Primitive.DOUBLE,
+                                        "fee",
+                                        DataType.parse("decimal(30,2)")),
+                                Map.of("box", List.of(Field.of("inner", DataType.Primitive.LONG))))));
+        append(
+                "changed",
+                parquet("SELECT true ok, 3 id, 5000000000 whole, 'new' region, named_struct('inner', 1) box"));
+
+        assertThat(same("SELECT * FROM changed")).hasSize(10);
+        for (String where : List.of(
+                "id = 3",
+                "big = 9",
+                "region IS NULL",
+                "box.inner IS NULL",
+                "whole > 4",
+                "ratio > 0.1",
+                "fee = 1.5",
+                "tiny < 0")) {
+            assertThat(same("SELECT id, big, tiny, whole, ratio, fee FROM changed WHERE " + where))
+                    .isNotEmpty();
+        }
+        assertThat(fromSpark("SELECT * FROM changed VERSION AS OF 2")).isEqualTo(before);
+        assertThat(fromSpark("SELECT * FROM changed VERSION AS OF 2 WHERE id = 9"))
+                .hasSize(1)
+                .isSubsetOf(before);
     }
 
     @Test

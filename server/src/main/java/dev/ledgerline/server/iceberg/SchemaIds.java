@@ -10,31 +10,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedSet;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
- * How many leaves a table had at each retained version from {@code first} to {@code last}, which is that version's
- * schema id. Leaves are only added, so this holds for later versions too until the table has more. Immutable.
+ * The id of a table's schema at each retained version from {@code first} to {@code last}. Ids only grow, so this holds for
+ * later versions too until the table has another. Immutable.
  */
-record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) {
+record SchemaIds(long first, long last, NavigableMap<Long, Integer> changes) {
     private static final int ENTRY_BYTES = 128;
 
     /** A copy of a table has the same id. */
     private record Key(String location, String tableId) {}
 
     /** Covers all the snapshots that a client can get with {@code info}. Their history is read once after each alter. */
-    static ColumnCounts upTo(Table table, TableInfo info, Cache cache) {
+    static SchemaIds upTo(Table table, TableInfo info, Cache cache) {
         long first = info.version() - TableMetadata.ALL_SNAPSHOTS + 1;
         Key key = new Key(info.location(), info.id());
-        ColumnCounts known = cache.peek(key);
+        SchemaIds known = cache.peek(key);
         if (known != null
                 && known.first <= first
-                && known.at(info.version()) == info.definition().leaves().size()) {
+                && known.at(info.version()) == info.definition().schemaId()) {
             return known;
         }
-        ColumnCounts read;
+        SchemaIds read;
         try {
             read = read(table, info, TableMetadata.ALL_SNAPSHOTS);
         } catch (LedgerlineException e) {
@@ -51,26 +50,25 @@ record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) 
         return read;
     }
 
-    private static ColumnCounts read(Table table, TableInfo info, int versions) {
+    private static SchemaIds read(Table table, TableInfo info, int versions) {
         List<CommitInfo> newestFirst = table.readableHistory(info.version() + 1, versions);
         boolean mayHaveAltered = newestFirst.stream()
                 .limit(Math.max(0, newestFirst.size() - 1))
                 .anyMatch(commit -> commit.added() == 0 && commit.removed() == 0);
         long first = info.version() - versions + 1;
         return mayHaveAltered
-                ? new ColumnCounts(
+                ? new SchemaIds(
                         first,
                         info.version(),
-                        table.columnCounts(
-                                newestFirst.get(newestFirst.size() - 1).version(), info.version()))
+                        table.schemaIds(newestFirst.get(newestFirst.size() - 1).version(), info.version()))
                 : unaltered(info, first);
     }
 
-    static ColumnCounts unaltered(TableInfo info, long first) {
-        return new ColumnCounts(
+    static SchemaIds unaltered(TableInfo info, long first) {
+        return new SchemaIds(
                 first,
                 info.version(),
-                new TreeMap<>(Map.of(first, info.definition().leaves().size())));
+                new TreeMap<>(Map.of(first, info.definition().schemaId())));
     }
 
     int at(long version) {
@@ -78,12 +76,13 @@ record ColumnCounts(long first, long last, NavigableMap<Long, Integer> changes) 
                 .getValue();
     }
 
-    /** Those of all the snapshots that end at {@code version}. */
-    SortedSet<Integer> allUpTo(long version) {
-        long oldest = version - TableMetadata.ALL_SNAPSHOTS + 1;
-        SortedSet<Integer> counts =
-                new TreeSet<>(changes.subMap(oldest, true, version, true).values());
-        counts.add(at(oldest));
-        return counts;
+    /** Those of all the snapshots that end at {@code version}, each with the last of these that has it. */
+    SortedMap<Integer, Long> allUpTo(long version) {
+        SortedMap<Integer, Long> ids = new TreeMap<>();
+        changes.subMap(version - TableMetadata.ALL_SNAPSHOTS + 1, false, version, true)
+                .keySet()
+                .forEach(changed -> ids.put(at(changed - 1), changed - 1));
+        ids.put(at(version), version);
+        return ids;
     }
 }
