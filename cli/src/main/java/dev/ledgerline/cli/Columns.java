@@ -45,13 +45,14 @@ final class Columns {
         }
 
         private Field column() {
+            String whole = ColumnNames.name(name);
             if (isNested()) {
                 throw LedgerlineException.badRequest(
                         ("'%1$s' names a field of a struct, and only 'create --definition' can declare those. For a column"
                                         + " with a dot in its name, write \"%1$s\" in quotes.")
                                 .formatted(name));
             }
-            return field();
+            return Field.of(whole, type);
         }
     }
 

@@ -133,7 +133,7 @@ class ChangedColumnsTest {
         Rewrites begun = new Rewrites(cluster.client, "t", RewriteOptions.DEFAULTS);
         alter(SWAP);
 
-        assertThatThrownBy(() -> begun.update(List.of(Assignment.parse("a = 'x'")), "true", RewriteOptions.DEFAULTS))
+        assertThatThrownBy(() -> begun.update(List.of(Assignment.parse("a = 'x'")), "true"))
                 .hasMessageContaining("columns have been changed");
         assertThat(table.describe().version()).isEqualTo(2);
     }
