@@ -17,6 +17,8 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.parquet.StoredFooter;
+import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.rewrite.Rewrites;
@@ -80,12 +82,10 @@ class ChangedColumnsTest {
         cluster.rows.optimize("t", null, null);
 
         assertThat(cluster.select("SELECT id, a, b, box FROM t")).isEqualTo(rows);
-        assertThat(plan("true"))
-                .singleElement()
-                .extracting(DataFile::stats)
-                .asString()
-                .as("a file that kept a dropped column would not conform")
-                .contains("\"conforms\":true");
+        Path packed = Path.of(table.describe().location(), plan("true").get(0).path());
+        StoredSchema stored = StoredFooter.of(packed, "packed").columns().orElseThrow();
+        assertThat(stored.column("a")).as("where the dropped column was stored").isEmpty();
+        assertThat(stored.column("box").orElseThrow().type().toString()).doesNotContain("h:");
         assertThat(table.describe().properties()).containsEntry("clusterBy", "id");
         assertThat(cluster.select("SELECT a, b, box.h FROM t WHERE id = 1", At.version(1)))
                 .containsExactly("(a1, b1, 10)");
