@@ -68,7 +68,7 @@ public final class ReadCheck {
         return keyColumns.equals(newest.keyColumns()) ? newest : newest.withKeyColumns(keyColumns);
     }
 
-    /** @throws LedgerlineException {@code conflict} if a name or a type may now mean something else than it did then */
+    /** Throws {@code conflict} if a name or a type may now mean something else than it did then */
     public static void requireSameColumns(TableState state, long version) {
         if (state.hasChangedColumnsSince(version)) {
             throw LedgerlineException.conflict(

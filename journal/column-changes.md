@@ -1,0 +1,44 @@
+# Changing columns
+
+## The problem
+
+No column could be renamed, dropped or widened, short of copying 60M files. Fields had [ids and keys](field-ids.md) already, and every
+reader honoured the physical names of imported tables. The options below were weighed by reasoning; only the chosen ones were built.
+
+## How readers find a column
+
+| Option | Why, or why not |
+| --- | --- |
+| By Parquet field id, as Iceberg does | Its writers could go on after a rename. But most files have no ids, so names are needed anyway, and three readers would need a second lookup |
+| By a physical name that never changes, as Delta does | Chosen: no reader changes. The price is that other people's writers must use that name |
+
+A new column keeps its own name in files unless some file may hold that already, so one rename does not make all later columns awkward.
+
+## Writers that began earlier
+
+Actions name columns, so after a swap a late commit would give each column the other's bounds. The same holds for a `float`'s bound
+`0.1`, which as a `double` lies below the value.
+
+| Option | Why, or why not |
+| --- | --- |
+| Date the writer by its position | It may have read the schema long before it last heard of the log |
+| State a revision, and conflict | Every append in flight would fail |
+| State the version, and read the actions by its columns | Chosen. Runs go by key, so they then fit any later schema. The state keeps the version of the last change, so the usual case looks nothing up |
+
+Work that has read rows conflicts instead, since its condition and assignments are names too.
+
+## Decimals past 18 digits
+
+Their bounds move to streams of 128 bits. Treating the earlier ones as missing is safe, but plans would keep all earlier files for good.
+So readers overlay the two streams, and no run is rewritten.
+
+## What other readers did
+
+- PyIceberg 0.11 converts a literal to each file's own type. After a widening, `kg > 0.1` gave none of two rows that match. I had expected
+  its promotion to be right. Such filters are now refused.
+- PyIceberg binds a filter to the newest names even for an old snapshot, and Java to the snapshot's. So the table remembers the names that
+  have been given up, and one with two meanings prunes nothing unless the client's meaning is known.
+- One name mapping serves all snapshots, so it keeps the dropped fields.
+- A footer's `float` bound was spelled as a float even for a `double` column, which hid that value. A writer from before a widening would have met this.
+
+Partition columns are refused: each run holds their names and values as text, which plans send as it is.
