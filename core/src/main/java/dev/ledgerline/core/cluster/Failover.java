@@ -137,6 +137,7 @@ final class Failover {
         if (second == null) {
             return;
         }
+        LOG.info("Missing {}, the sequencer of {}. Asking {}.", silent.address(), table.name(), second);
         if (heirs.indexOf(second) < heirs.indexOf(peers.self())) {
             follow(new Motion(silent, second, false));
         } else {

@@ -45,7 +45,7 @@ public final class Sequencer {
     // Guarded by this, which is never held across a call to the store or to a proposal.
     private final Deque<Ticket> queue = new ArrayDeque<>();
     private final Pipeline pipeline;
-    private boolean drafting;
+    private boolean drafting = true;
     private boolean ended;
     private Forgetting forgetting = Forgetting.NONE;
 
@@ -69,6 +69,14 @@ public final class Sequencer {
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
         this.pipeline = new Pipeline(head, platform, recent, start, this::end);
+    }
+
+    /** Until this is called, proposals only wait. */
+    void open() {
+        synchronized (this) {
+            drafting = false;
+        }
+        goOn();
     }
 
     public long term() {

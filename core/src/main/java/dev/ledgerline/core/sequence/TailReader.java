@@ -177,11 +177,13 @@ final class TailReader {
             }
             Sequencer own = leadership.sequencer();
             boolean isOwnEnd = own != null && known.isSequencedBy(own.term()) && own.hasSentNothingAfter(next);
-            history.requireEnd(next.slot());
             // An absent slot may be one that cleanup freed, and a present one a late write into it. Neither can be if
             // the floor, read afterwards, is still behind. A sequencer need not ask: the slot after its last is either
             // unwritten or a fence, and fences are never deleted.
-            return isOwnEnd || log.floor() <= (root == null ? known : root).slot() ? next : null;
+            long from = (root == null ? known : root).slot();
+            AtomicBoolean isWhole = new AtomicBoolean();
+            check.together(() -> history.requireEnd(next.slot()), () -> isWhole.set(isOwnEnd || log.floor() <= from));
+            return isWhole.get() ? next : null;
         } catch (CorruptException e) {
             // What was read ahead may be a slot that the store has taken back since.
             log.forget(known.slot() + 1, known.slot() + CACHED_AHEAD);

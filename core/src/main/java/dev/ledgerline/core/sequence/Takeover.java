@@ -13,10 +13,10 @@ import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,14 +53,14 @@ public final class Takeover {
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void attempt(TableState seen, String address) {
-        attempt(seen, address, head::look);
+        unlessSettled(seen, () -> succeed(seen.sequencer(), address, head.look(), Runnable::run));
     }
 
     /** The same for a term's one chosen heir, who expects no rival, and so reads the log only once. */
     public void inherit(TableState seen, String address) {
         LockWaits.await(inheriting, "taking the table over");
         try {
-            attempt(seen, address, () -> seen);
+            unlessSettled(seen, () -> succeed(seen.sequencer(), address, seen, platform::start));
         } finally {
             inheriting.unlock();
         }
@@ -72,7 +72,7 @@ public final class Takeover {
         inheriting.unlock();
     }
 
-    private void attempt(TableState seen, String address, Supplier<TableState> firstLook) {
+    private void unlessSettled(TableState seen, Runnable takeover) {
         yieldToSealIn(seen);
         if (leadership.isResigning()) {
             throw LedgerlineException.busy("This coordinator is shutting down. Nothing was written. Try another.");
@@ -85,7 +85,7 @@ public final class Takeover {
         if (!isSettled(seen)) {
             inTurn(() -> {
                 if (!isSettled(seen)) {
-                    succeed(seen.sequencer(), address, firstLook.get());
+                    takeover.run();
                 }
             });
         }
@@ -106,7 +106,7 @@ public final class Takeover {
             unmarked = own;
             unmarkedNanos = platform.nanoTime();
         } else if (platform.nanoTime() - unmarkedNanos >= Fences.WRITTEN_WITHIN.toNanos()) {
-            inTurn(() -> succeed(own, own.address(), head.look()));
+            inTurn(() -> succeed(own, own.address(), head.look(), Runnable::run));
         }
     }
 
@@ -183,7 +183,7 @@ public final class Takeover {
         }
     }
 
-    private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen) {
+    private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen, Executor lastStep) {
         head.check().requireRunning();
         yieldToSealIn(seen);
         seen.features().requireWritable();
@@ -209,12 +209,28 @@ public final class Takeover {
         }
         TableState fenced = fence == null ? null : head.passFence(Objects.requireNonNull(end));
         if (fence != null && fenced != null) {
-            head.check().addMilestone(fenced);
-            leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()));
-            announce();
+            lead(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()), fenced, lastStep);
         } else {
             log.markers().delete(term.get());
             log.binding().yieldTo(head.probe().successor());
+        }
+    }
+
+    /** Only writes must wait for the term's first milestone. */
+    private void lead(Sequencer sequencer, TableState fenced, Executor lastStep) {
+        leadership.begin(sequencer);
+        announce();
+        try {
+            lastStep.execute(() -> {
+                try {
+                    IoClass.LOG.run(() -> head.check().addMilestone(fenced));
+                } finally {
+                    sequencer.open();
+                }
+            });
+        } catch (RuntimeException | Error e) {
+            leadership.end(sequencer.term());
+            throw e;
         }
     }
 
