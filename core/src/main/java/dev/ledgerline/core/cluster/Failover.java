@@ -147,7 +147,7 @@ final class Failover {
         }
     }
 
-    private List<String> heirsOf(Entry.Fence sequencer) {
+    List<String> heirsOf(Entry.Fence sequencer) {
         return members.order(table.name()).stream()
                 .sorted(Comparator.comparing(member -> !member.isReady()))
                 .map(Member::address)

@@ -215,6 +215,11 @@ public final class Router {
         succession.takeOver(seen);
     }
 
+    /** Whether this process would be given the table if its sequencer went. Reads nothing. */
+    public boolean isHeir(TableState state) {
+        return state.sequencer() != null && failover.heirsOf(state.sequencer()).indexOf(peers.self()) == 0;
+    }
+
     /** If this process leads, has the first ready member in the table's order take over. Returns whether one has. */
     public boolean handOver() {
         TableState state = head.peek();

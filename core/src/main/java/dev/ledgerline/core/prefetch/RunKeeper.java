@@ -60,6 +60,7 @@ public final class RunKeeper {
     }
 
     private final TableLog table;
+    private final Router router;
     private final Storage storage;
     private final Indexes indexes;
     private final Indexer indexer;
@@ -75,6 +76,7 @@ public final class RunKeeper {
 
     public RunKeeper(TableLog table, Planner planner, Router router, String self) {
         this.table = table;
+        this.router = router;
         this.storage = table.storage();
         this.indexes = planner.indexes();
         this.indexer = planner.indexer();
@@ -244,7 +246,7 @@ public final class RunKeeper {
 
     /** They all become live at once, and most were handed in at other coordinators. Only the commit reads the removes. */
     private List<Wanted> resultsOfMerges(TableState state) {
-        boolean readsRemoves = isCached && table.head().leads(state);
+        boolean readsRemoves = isCached && (table.head().leads(state) || router.isHeir(state));
         return !isCached && columns.get().isEmpty()
                 ? List.of()
                 : upcoming.results(state).stream()
