@@ -2,6 +2,7 @@ package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.LedgerlineException;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** A check that is told of everything that happens, and throws if that breaks the promise that it is named for. */
 interface Promise {
@@ -10,8 +11,9 @@ interface Promise {
      *
      * @param asked the version, or null for the newest
      * @param vacuumedWhenSent the newest version that listed a data file that was gone by then, or -1
+     * @param trueMillis the time, which passes for an auditor that waits while the world stands still
      */
-    record Read(Long asked, long versionWhenSent, long vacuumedWhenSent) {}
+    record Read(Long asked, long versionWhenSent, long vacuumedWhenSent, LongSupplier trueMillis) {}
 
     default void afterStep() {}
 

@@ -56,7 +56,9 @@ final class ReadPromises {
         @Override
         public void refused(Read read, LedgerlineException refusal) {
             if (refusal.code() == ErrorCode.VERSION_EXPIRED) {
-                assertThat(read.asked() != null && truth.mayHaveExpired(read.asked()))
+                assertThat(read.asked() != null
+                                && truth.mayHaveExpired(
+                                        read.asked(), read.trueMillis().getAsLong()))
                         .as(refusal.detail())
                         .isTrue();
             }

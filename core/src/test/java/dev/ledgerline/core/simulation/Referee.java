@@ -108,12 +108,18 @@ final class Referee {
     }
 
     Promise.Read newRead(Long version) {
-        return new Promise.Read(version, truth.revealedVersion(), vacuumedVersion);
+        return new Promise.Read(version, truth.revealedVersion(), vacuumedVersion, world::trueMillis);
     }
 
     /** For a process with a copy of the store, which must find every durable version and reveals none to the others. */
     void audit(long version, Ledger ledger) {
-        plan(new Promise.Read(version, truth.model.version(), vacuumedVersion), ledger);
+        plan(
+                new Promise.Read(
+                        version,
+                        truth.model.version(),
+                        vacuumedVersion,
+                        ledger.resources().platform()::nowMillis),
+                ledger);
     }
 
     /** Plans all files of a version, on a coordinator, and returns that version. */

@@ -133,11 +133,13 @@ final class Truth {
      * say. The store's clock is trusted to a second.
      */
     boolean mayHaveExpired(long number) {
+        return mayHaveExpired(number, world.trueMillis());
+    }
+
+    boolean mayHaveExpired(long number, long nowMillis) {
         return number < model.version()
                 && Math.max(version(number + 1).commit.timeMillis(), version(number + 1).write.sentMillis)
-                        < world.trueMillis()
-                                + 1000
-                                - world.scenario.table().retention().toMillis();
+                        < nowMillis + 1000 - world.scenario.table().retention().toMillis();
     }
 
     /** Whether by some machine's clock the write was first sent longer ago than keys are kept, and no position dates it. */
