@@ -85,7 +85,7 @@ class DataFilesTest {
         assertThat(files.get(0).entry().stats()).isEqualTo("""
                 {"numRecords":300000,"minValues":{"id":0,"kg":0.0,"seen":"2026-12-01T00:00:00Z"},\
                 "maxValues":{"id":299999,"kg":149999.5,"seen":"2026-12-01T00:00:00.299999Z"},\
-                "nullCount":{"id":0,"kg":0,"ratio":0,"seen":0,"none":300000}}""");
+                "nullCount":{"id":0,"kg":0,"ratio":0,"seen":0,"none":300000},"conforms":true}""");
     }
 
     @Test
