@@ -102,7 +102,7 @@ public final class Monitor implements AutoCloseable {
             return; // The load meets the same failure, and reports it.
         }
         synchronized (this) {
-            census.count();
+            census.countIfFew();
             samples.add(new Sample(
                     session.nowMicros() / 1_000_000,
                     cluster.residentBytes(),

@@ -11,6 +11,7 @@ import java.util.Map;
  */
 final class StoreCensus {
     private static final int PAGE = 10_000;
+    private static final int FEW_OBJECTS = 500_000;
 
     private final Store table;
     private Map<String, Long> sizes = Map.of();
@@ -20,6 +21,13 @@ final class StoreCensus {
         this.table = table;
         count();
         writtenBytes = 0;
+    }
+
+    /** Counting the objects of an old table would pause the load. */
+    void countIfFew() {
+        if (sizes.size() <= FEW_OBJECTS) {
+            count();
+        }
     }
 
     void count() {
