@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -55,6 +56,7 @@ public final class Head {
     /** The last slot that this process has confirmed or may have served. A rebuild can leave the state behind it. */
     private final AtomicLong lastSlot = new AtomicLong(-1);
 
+    private final AtomicReference<@Nullable Runnable> atNextMove = new AtomicReference<>();
     private volatile long movedNanos;
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
     private volatile Predicate<Entry.Fence> outlasts = term -> false;
@@ -262,6 +264,11 @@ public final class Head {
         return check.isStopped();
     }
 
+    /** Runs {@code job} on another thread when this process next learns of a slot, in the place of any earlier such job. */
+    public void atNextMove(Runnable job) {
+        atNextMove.set(job);
+    }
+
     /** How long ago this process last learned of a new slot. */
     public Duration sinceLastMove() {
         return Duration.ofNanos(platform.nanoTime() - movedNanos);
@@ -341,6 +348,7 @@ public final class Head {
         }
         if (after.slot() != before.slot()) {
             movedNanos = platform.nanoTime();
+            Optional.ofNullable(atNextMove.getAndSet(null)).ifPresent(platform::start);
         }
         if (after.upkeep().checkpointSlot() != before.upkeep().checkpointSlot()) {
             history.noteCheckpoint(after);

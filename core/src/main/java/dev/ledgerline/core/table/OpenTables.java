@@ -181,6 +181,8 @@ final class OpenTables {
 
     /** Returns false if it has been used within the period after all. */
     synchronized boolean sleepIfIdleFor(Duration period, OpenTable table) {
+        // A request that began long ago may yet write a slot.
+        table.log().head().atNextMove(() -> wake(table));
         // In this order, since a request notes its use before it looks whether the table is awake.
         if (!awake.remove(table.name(), table)) {
             return false;

@@ -218,6 +218,7 @@ final class TableMaintenance {
     boolean mustStayAwake() {
         Leader leader = currentLeader.current();
         return UpkeepNeed.hasLeases(table.head().peek())
+                || leadersRounds.get() > 0
                 || (leader != null && leader.board().hasOffers())
                 || table.leadership().hasBeenStuckFor(Duration.ZERO)
                 || table.log().hasBeenSilentFor(Duration.ZERO);
@@ -240,9 +241,7 @@ final class TableMaintenance {
 
     /** Only between commits, and while none of its work would be lost. */
     void handOverIfQuiet() {
-        if (leadersRounds.get() == 0
-                && !mustStayAwake()
-                && table.head().sinceLastMove().compareTo(QUIET_FOR_HANDOVER) >= 0) {
+        if (!mustStayAwake() && table.head().sinceLastMove().compareTo(QUIET_FOR_HANDOVER) >= 0) {
             ifLeading("handover", leader -> {
                 rest("handover", HANDOVERS_APART);
                 router.handOver();

@@ -118,6 +118,21 @@ class ManyTablesTest {
     }
 
     @Test
+    void aWriteThatLandsAfterItsTableFellAsleepWakesIt() throws InterruptedException {
+        a.append(1);
+        TablePins begunLongAgo = a.table().pins();
+        letSleep(a);
+        assertThat(awake(a)).isEmpty();
+
+        begunLongAgo.pin("slow");
+
+        for (int waits = 0; awake(a).isEmpty(); waits++) {
+            assertThat(waits).isLessThan(6000);
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
     void aTableStaysAwakeForAnOpenMergeAndForWorkThatHasNotHadItsTurn() {
         a.append(1);
         a.table().merges().open(MergeRequest.of(null, 1));
