@@ -16,6 +16,9 @@ final class Picker {
     /** A few seconds of a worker's time, so that a backlog is shared and little is lost with a worker. */
     static final int JOB_FILES = 4096;
 
+    /** Beside slow merges a worker commits once in each turn, so its job must grow with the backlog. */
+    private static final int MOST_JOB_FILES = 4 * JOB_FILES;
+
     private static final int JOB_PARTITIONS = 64;
 
     private final Storage storage;
@@ -23,6 +26,7 @@ final class Picker {
     private final PackingPolicy policy;
     private final Predicate<String> isFree;
     private final List<PackJob.SmallFile> chosen = new ArrayList<>();
+    private final long jobFiles;
     private boolean isWholeGroup;
     private boolean isFull;
 
@@ -32,6 +36,8 @@ final class Picker {
         this.count = count;
         this.policy = count.policy();
         this.isFree = isFree;
+        this.jobFiles =
+                Math.max(JOB_FILES, Math.min(MOST_JOB_FILES, count.totals().backlogFiles() / 2));
     }
 
     /** Goes round the due partitions from the one after {@code last}, so that none starves. Returns where it stopped. */
@@ -43,7 +49,7 @@ final class Picker {
         for (String partition : partitions) {
             List<PackJob.SmallFile> files = dueIn(partition);
             boolean isWhole = bytesOf(files) >= policy.groupBytes();
-            if (!chosen.isEmpty() && (isWhole || chosen.size() + files.size() > JOB_FILES)) {
+            if (!chosen.isEmpty() && (isWhole || chosen.size() + files.size() > jobFiles)) {
                 isFull = true;
                 break;
             }
@@ -51,7 +57,7 @@ final class Picker {
             reached = partition;
             taken += files.isEmpty() ? 0 : 1;
             isWholeGroup = isWhole;
-            isFull = chosen.size() == JOB_FILES || bytesOf(chosen) >= policy.groupBytes() || taken == JOB_PARTITIONS;
+            isFull = chosen.size() == jobFiles || bytesOf(chosen) >= policy.groupBytes() || taken == JOB_PARTITIONS;
             if (isFull) {
                 break;
             }
@@ -114,7 +120,7 @@ final class Picker {
                             file.path(), file.size(), file.modificationTime(), partition, isExternal));
                     sum.add(tier, file.size(), file.row(), 1);
                     bytes += file.size();
-                    if (files.size() == JOB_FILES || bytes >= policy.groupBytes()) {
+                    if (files.size() == jobFiles || bytes >= policy.groupBytes()) {
                         return files;
                     }
                 }
