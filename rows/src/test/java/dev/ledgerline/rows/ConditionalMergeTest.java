@@ -101,6 +101,36 @@ class ConditionalMergeTest {
         assertThat(rows()).contains("(1, 10, word)", "(5, NULL, 7)");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,seen,lsn\n1,1,9\n1,2,010\n",
+                "id,seen,lsn\n1,1,+9\n1,2,+10\n",
+                "id,seen,lsn\n1,1,9:30\n1,2,10:15\n",
+                "id,seen,lsn\n1,1,0/FF\n1,2,0/100\n",
+                "{\"id\":1,\"seen\":1,\"lsn\":\"9\"}\n{\"id\":1,\"seen\":2,\"lsn\":\"10\"}\n"
+            })
+    void numbersInsideTextDoNotMakeAnOlderRowTheNewest(String feed) {
+        assertThatThrownBy(() -> merge(feed, UPSERT.withNewestBy(List.of("lsn"))))
+                .hasMessageContainingAll("'lsn' is text", "one length");
+    }
+
+    @Test
+    void paddedTextAndPlainWordsTellTheNewest() {
+        merge(
+                "id,seen,lsn,op\n1,1,0/0FF,update\n1,2,0/100,put\n1,3,0/100,insert\n",
+                UPSERT.withNewestBy(List.of("lsn", "op")));
+
+        assertThat(rows()).contains("(1, 2, a)");
+    }
+
+    @Test
+    void aDoubtfulValueInAColumnOfTheSourceNamesNoOptionOfAppend() {
+        assertThatThrownBy(() -> merge("id,lsn\n1,9\n1,n/a\n", UPSERT.withNewestBy(List.of("lsn"))))
+                .hasMessageContaining("--null")
+                .hasMessageNotContaining("--type");
+    }
+
     @Test
     void differentRowsThatAreEquallyNewAreRefused() {
         assertThatThrownBy(() -> merge("id,seen,source\n1,5,x\n1,6,y\n1,6,z\n", UPSERT.withNewestBy(List.of("seen"))))

@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.duck.Engine;
@@ -50,6 +51,10 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
                 throw LedgerlineException.badRequest(
                         "%s lacks the column '%s', which tells the newest row.".formatted(file, column.name()));
             }
+            if (column.type() == DataType.Primitive.STRING
+                    && table.column(column.name()).isEmpty()) {
+                requireAligned(engine, rows, keys, column, file);
+            }
         }
         if (order.isEmpty()) {
             requireDistinct(engine, rows, keys, file, "Keep one row for each key, or pass --newest-by.");
@@ -58,6 +63,26 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
             requireDistinct(engine, rows, keys, file, "They differ, and are equally new: add a column to --newest-by.");
         }
         return new MergeSource(rows, columns, false);
+    }
+
+    /** Nobody has declared this column to be text, and as text 9 comes after 10. */
+    private static void requireAligned(Engine engine, String rows, List<Field> keys, Field column, Path file) {
+        String uneven =
+                ("SELECT left(arg_min(%1$s, length(%1$s)), 100), left(arg_max(%1$s, length(%1$s)), 100) FROM %2$s"
+                                + " WHERE %3$s AND regexp_matches(%1$s, '[0-9]') GROUP BY %4$s"
+                                + " HAVING min(length(%1$s)) < max(length(%1$s)) ORDER BY min(%5$s) LIMIT 1")
+                        .formatted(
+                                Sql.name(column.name()),
+                                rows,
+                                UpsertRule.hasNoNull(keys),
+                                Sql.names(keys),
+                                UpsertRule.ROW_NUMBER);
+        engine.forEachRow(uneven, row -> {
+            throw LedgerlineException.badRequest(
+                    ("%s: the column '%s' is text, so it cannot tell whether '%s' or '%s' is newer. Pad its values to one length,"
+                                    + " or write them as dates with times or as numbers without quotes. --zero-padded reads 007 and +7 as numbers.")
+                            .formatted(file, column.name(), row.getString(1), row.getString(2)));
+        });
     }
 
     /** Also drops repeats of one row. */

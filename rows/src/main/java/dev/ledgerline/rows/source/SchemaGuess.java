@@ -25,9 +25,11 @@ final class SchemaGuess implements Cells {
     private final List<String> names = new ArrayList<>();
     private final List<TypeGuess> guesses = new ArrayList<>();
     private final Predicate<String> isWanted;
+    private final boolean isForNewTable;
     private TextFile file;
 
-    private SchemaGuess(TextFile first, Predicate<String> isWanted) {
+    private SchemaGuess(TextFile first, Predicate<String> isWanted, boolean isForNewTable) {
+        this.isForNewTable = isForNewTable;
         this.isWanted = isWanted;
         numbers = new NumberText(first.options);
         times = new TimeText(first.options.dateFormat());
@@ -37,7 +39,7 @@ final class SchemaGuess implements Cells {
     /** @param chosen the types that the user gave, by column name in any letter case */
     static List<Field> of(List<TextFile> files, Map<String, DataType> chosen) {
         TextFile first = files.get(0);
-        SchemaGuess schema = new SchemaGuess(first, name -> true);
+        SchemaGuess schema = new SchemaGuess(first, name -> true, true);
         first.read(schema);
         List<String> names = List.copyOf(schema.names);
         if (first instanceof CsvFile csv && csv.mayBeOneColumn) {
@@ -82,7 +84,7 @@ final class SchemaGuess implements Cells {
 
     /** Some of a file's columns. One without a value is text. */
     static List<Field> ofSome(TextFile file, Predicate<String> isWanted) {
-        SchemaGuess schema = new SchemaGuess(file, isWanted);
+        SchemaGuess schema = new SchemaGuess(file, isWanted, false);
         file.read(schema);
         return IntStream.range(0, schema.names.size())
                 .filter(i -> isWanted.test(schema.names.get(i)))
@@ -112,10 +114,8 @@ final class SchemaGuess implements Cells {
     }
 
     private LedgerlineException refusal(String name, BadValue complaint) {
-        return file.refusal(
-                file.line,
-                "%s To choose the column's type, pass %s or another."
-                        .formatted(complaint.in(name).getMessage(), typeOption(name)));
+        String remedy = isForNewTable ? " To choose the column's type, pass " + typeOption(name) + " or another." : "";
+        return file.refusal(file.line, complaint.in(name).getMessage() + remedy);
     }
 
     private static String typeOption(String name) {
