@@ -4,6 +4,8 @@ import static dev.ledgerline.rows.Schemas.struct;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -74,6 +76,20 @@ class UpdateTest {
                 .containsExactly("(1, 1, 9, false)", "(2, NULL, 9, false)", "(3, NULL, NULL, true)");
     }
 
+    @Test
+    void aNestedValueLosesNoField() {
+        DataType box = struct("x long; y long");
+        Field boxes = Field.of("boxes", new DataType.Map(Primitive.STRING, new DataType.Array(box, true), true));
+        cluster.client.table("t").alter(new TableChange(List.of(boxes), null, null));
+
+        update("id = 1", "box = row(3, 4)", "boxes = MAP {'a': [{'Y': 5}]}");
+
+        assertThatThrownBy(() -> update("id = 1", "boxes = MAP {'a': [{'x': 1, 'z': 2}]}"))
+                .hasMessageContaining("no field 'z'");
+        assertThat(cluster.select("SELECT box.y, boxes['a'][1].y FROM t WHERE id = 1"))
+                .containsExactly("(4, 5)");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             colour = 1 | no column 'colour'
@@ -81,13 +97,14 @@ class UpdateTest {
             id | no assignment
             id = 1, note = 'a' | malformed
             id = NULL | may not be null
-            id = note | word
+            id = coalesce(note, '1') | word
             city = '' | empty value
             id = sum(id) | aggregate
             id = row_number() OVER () | window
             id = unnest([1, 2]) | UNNEST
             note = t | whole row
             note = uuid() | uuid()
+            box = {'x': 1, 'z': 2} | no field 'z'
             box = NULL;box.x = 1 | set twice
             """)
     void aBadAssignmentChangesNothing(String assignments, String cause) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.Optional;
 
@@ -40,6 +41,13 @@ public final class Introspection {
     public static Optional<JsonNode> plan(Engine engine, String sql) {
         JsonNode tree = tree(engine, "json_serialize_plan(?::VARCHAR, optimize := true, skip_null := true)", sql);
         return Optional.ofNullable(tree.path("plans").get(0));
+    }
+
+    /** The tree of a type, given DuckDB's name for it. */
+    public static JsonNode type(Engine engine, String name) {
+        return plan(engine, "SELECT NULL::" + name)
+                .orElse(MissingNode.getInstance())
+                .at("/expressions/0/value/type");
     }
 
     private static JsonNode tree(Engine engine, String call, String sql) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -7,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.data.ExtraFields;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
 import java.util.List;
@@ -19,6 +21,7 @@ final class UpdateRule implements RowRule {
     private final String tableName;
     private final TableDefinition table;
     private final Selection selection;
+    private final String noRows;
     private final String columns;
 
     /** Checks the condition and the assignments, in the command and again in every worker. */
@@ -32,7 +35,7 @@ final class UpdateRule implements RowRule {
         RowExpression.stopClock(engine, work.now());
         selection = new Selection(engine, tableName, table, work.where());
         requireKnown(table.schema(), work.set(), 0);
-        String noRows = FileScan.of(engine, table, List.of());
+        noRows = "FROM (%s) AS %s".formatted(FileScan.of(engine, table, List.of()), Sql.name(tableName));
         columns = Sql.list(table.schema(), column -> {
             String name = Sql.name(column.name());
             List<Assignment> own = within(column, work.set(), 0);
@@ -41,9 +44,7 @@ final class UpdateRule implements RowRule {
             }
             String value = updated(column, name, own, 1);
             // In this place DuckDB refuses aggregates, and functions that make several rows.
-            engine.columnsOf(
-                    "FROM (%s) AS %s WHERE %s IS NULL".formatted(noRows, Sql.name(tableName), value),
-                    (label, type) -> label);
+            engine.columnsOf(noRows + " WHERE " + value + " IS NULL", (label, type) -> label);
             return "CASE WHEN %1$s THEN %2$s ELSE %3$s END AS %3$s".formatted(FOUND, value, name);
         });
     }
@@ -79,7 +80,11 @@ final class UpdateRule implements RowRule {
             if (set.size() > 1) {
                 throw LedgerlineException.badRequest("'" + name + "' is set twice.");
             }
-            return Sql.cast(value(name, set.get(0).value()), field.type());
+            String value = value(name, set.get(0).value());
+            for (String type : engine.columnsOf("SELECT " + value + " " + noRows, (label, type) -> type)) {
+                requireKnownFields(Introspection.type(engine, type), field.type(), name);
+            }
+            return Sql.cast(value, field.type());
         }
         List<Field> members = field.type() instanceof DataType.Struct struct ? struct.fields() : List.of();
         requireKnown(members, set, depth);
@@ -100,6 +105,28 @@ final class UpdateRule implements RowRule {
         RowExpression value = RowExpression.of(engine, text, role);
         value.requireSingleColumns(role, List.of(tableName), table.schema());
         return value.sql();
+    }
+
+    /** A cast would drop the others. */
+    private static void requireKnownFields(JsonNode given, DataType wanted, String column) {
+        JsonNode element = given.at("/type_info/child_type");
+        if (wanted instanceof DataType.Array array) {
+            requireKnownFields(element, array.elementType(), column);
+        } else if (wanted instanceof DataType.Map map) {
+            requireKnownFields(element.at("/type_info/child_types/0/second"), map.keyType(), column);
+            requireKnownFields(element.at("/type_info/child_types/1/second"), map.valueType(), column);
+        } else if (wanted instanceof DataType.Struct struct
+                && given.path("id").asText().equals("STRUCT")) {
+            for (JsonNode member : given.at("/type_info/child_types")) {
+                String name = member.path("first").asText();
+                Field field = struct.fields().stream()
+                        .filter(known -> known.name().equalsIgnoreCase(name))
+                        .findFirst()
+                        .orElseThrow(() -> LedgerlineException.badRequest(
+                                "The table's column '%s' has no field '%s'.".formatted(column, name)));
+                requireKnownFields(member.path("second"), field.type(), column + "." + name);
+            }
+        }
     }
 
     private static List<Assignment> within(Field field, List<Assignment> set, int depth) {
