@@ -91,6 +91,10 @@ record AppendRequest(
         if (streams.stream().map(Progress::app).distinct().count() > 1) {
             throw refusal("those of several streams in one request");
         }
+        // A request is taken or skipped whole, so one new batch would bring the others in again.
+        if (streams.stream().map(Progress::batch).distinct().count() > 1) {
+            throw refusal("batches of several epochs in one transaction");
+        }
         // A table's last sequence number is its version.
         long baseVersion = snapshots.get(0).path("sequence-number").asLong() - 1;
         return new StockAppend(baseVersion, streams.isEmpty() ? null : streams.get(streams.size() - 1), null);
