@@ -61,6 +61,7 @@ public final class FaultyStore implements Store {
     private final List<Consumer<StoreStep>> hooks = new CopyOnWriteArrayList<>();
     private volatile boolean crashed;
     private volatile boolean remote;
+    private volatile boolean showsOnlyDurable;
 
     public FaultyStore() {
         this(new MemoryStore());
@@ -203,7 +204,10 @@ public final class FaultyStore implements Store {
         ByteBuffer bytes = ByteBuffer.wrap(MemoryStore.join(content));
         boolean won;
         try {
-            won = step(Kind.CREATE, name, () -> disk.objects.create(name, bytes) && (remote || markUnsynced(name)));
+            won = step(
+                    Kind.CREATE,
+                    name,
+                    () -> disk.objects.create(name, bytes) && (showsOnlyDurable || markUnsynced(name)));
         } catch (LateWrite late) {
             synchronized (disk) {
                 disk.lateWrites.add(() -> disk.objects.create(name, bytes));
@@ -362,6 +366,12 @@ public final class FaultyStore implements Store {
     /** From now on it says that it is remote, and like S3 shows none of its objects before they are durable. */
     public void moveFarAway() {
         remote = true;
+        showsOnlyDurable = true;
+    }
+
+    /** Though it is far away, it shows its objects before they are durable, as a file server may. */
+    public void showObjectsEarly() {
+        showsOnlyDurable = false;
     }
 
     @Override

@@ -63,8 +63,10 @@ class PipelineRacesTest {
     @Test
     void aProbeMakesEverySlotInFlightDurableBeforeItServesTheLast() {
         long first = nextSlot();
+        sequencer.store.showObjectsEarly();
         sequencer.pauseAt(Kind.SYNC.of(cluster.slotName(first)), () -> {
             sendInVain(Edit.add("second", 2));
+            assertThat(cluster.objects("log/")).anyMatch(slot -> !cluster.store.isDurable(slot));
             assertThat(cluster.start().version()).isEqualTo(5);
             assertThat(cluster.objects("log/")).allMatch(cluster.store::isDurable);
         });
