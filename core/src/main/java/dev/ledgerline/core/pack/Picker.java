@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Chooses the files of one job, and reads only the stretches of runs that hold its partitions. Not thread-safe. */
@@ -18,6 +19,9 @@ final class Picker {
 
     /** Beside slow merges a worker commits once in each turn, so its job must grow with the backlog. */
     private static final int MOST_JOB_FILES = 4 * JOB_FILES;
+
+    /** Of paths and partition values. A job is held in the heap, as objects and as text. */
+    static final int JOB_CHARACTERS = 2 << 20;
 
     private static final int JOB_PARTITIONS = 64;
 
@@ -49,7 +53,7 @@ final class Picker {
         for (String partition : partitions) {
             List<PackJob.SmallFile> files = dueIn(partition);
             boolean isWhole = bytesOf(files) >= policy.groupBytes();
-            if (!chosen.isEmpty() && (isWhole || chosen.size() + files.size() > jobFiles)) {
+            if (!chosen.isEmpty() && (isWhole || !hasRoomFor(files))) {
                 isFull = true;
                 break;
             }
@@ -65,6 +69,14 @@ final class Picker {
         return reached;
     }
 
+    private boolean hasRoomFor(List<PackJob.SmallFile> files) {
+        return chosen.size() + files.size() <= jobFiles
+                && Stream.concat(chosen.stream(), files.stream())
+                                .mapToLong(Picker::charactersOf)
+                                .sum()
+                        <= JOB_CHARACTERS;
+    }
+
     List<PackJob.SmallFile> files() {
         return chosen;
     }
@@ -73,9 +85,9 @@ final class Picker {
         return policy.fileBytes(isWholeGroup);
     }
 
-    /** Whether waiting would make the job no larger. */
+    /** Whether the job is not worth holding back for more files. */
     boolean isFull() {
-        return isFull;
+        return isFull || chosen.size() >= JOB_FILES || !hasRoomFor(List.of());
     }
 
     /** The census also counts files that are not free, so the policy is asked again about those that are. */
@@ -99,6 +111,7 @@ final class Picker {
         List<PackJob.SmallFile> files = new ArrayList<>();
         PartitionTexts texts = new PartitionTexts();
         long bytes = 0;
+        long characters = 0;
         for (LiveRun run : count.state().files().runs()) {
             Tiers here = count.tallies()
                     .getOrDefault(run.id(), Tally.NONE)
@@ -120,13 +133,18 @@ final class Picker {
                             file.path(), file.size(), file.modificationTime(), partition, isExternal));
                     sum.add(tier, file.size(), file.row(), 1);
                     bytes += file.size();
-                    if (files.size() == jobFiles || bytes >= policy.groupBytes()) {
+                    characters += charactersOf(files.get(files.size() - 1));
+                    if (files.size() == jobFiles || bytes >= policy.groupBytes() || characters > JOB_CHARACTERS) {
                         return files;
                     }
                 }
             }
         }
         return files;
+    }
+
+    private static long charactersOf(PackJob.SmallFile file) {
+        return (long) file.path().length() + file.partition().length();
     }
 
     private static long bytesOf(List<PackJob.SmallFile> files) {
