@@ -198,7 +198,15 @@ final class Watchdog implements AutoCloseable {
         }
         Attempt first = race.first();
         boolean isKnownToHelp = first.endpoint().standing() != Standing.TRUSTED && other.standing() == Standing.TRUSTED;
-        return isKnownToHelp || race.hedging().tryPay(other.nowNanos() - first.startedNanos());
+        return isKnownToHelp
+                || isSilentBeside(first, other)
+                || race.hedging().tryPay(other.nowNanos() - first.startedNanos());
+    }
+
+    /** While a table changes hands, all its requests are slow and use the budget up. Those at the silent coordinator need it most. */
+    private static boolean isSilentBeside(Attempt first, Endpoint other) {
+        return first.endpoint().lastHeardNanos() - first.startedNanos() < 0
+                && other.lastHeardNanos() - first.startedNanos() > 2 * QUIET_NANOS;
     }
 
     /** @param onAnswer is told whether the answer was prompt */

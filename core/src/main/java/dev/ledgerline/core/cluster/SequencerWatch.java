@@ -29,6 +29,7 @@ public final class SequencerWatch {
     private Entry.@Nullable Fence watched;
     private Entry.@Nullable Fence witnessed;
     private Entry.@Nullable Fence questioned;
+    private boolean isFirstWatched;
     private long watchedSinceNanos;
     private long version = -1;
     private long changedNanos;
@@ -55,6 +56,7 @@ public final class SequencerWatch {
             return;
         }
         if (!sequencer.equals(watched)) {
+            isFirstWatched = watched == null;
             watched = sequencer;
             watchedSinceNanos = platform.nanoTime();
         }
@@ -73,9 +75,16 @@ public final class SequencerWatch {
             return;
         }
         router.health().missed(sequencer, platform.nanoTime());
-        if (router.health().hasHeard(sequencer) || hasPassed(STRANGERS_GRACE, watchedSinceNanos)) {
+        if (router.health().hasHeard(sequencer)
+                || isOfEarlierCluster(sequencer)
+                || hasPassed(STRANGERS_GRACE, watchedSinceNanos)) {
             router.deposeIfQuiet(sequencer, askedNanos);
         }
+    }
+
+    /** Reads are ten times as slow without a sequencer. Only the first is taken for dead, so no table goes back and forth. */
+    private boolean isOfEarlierCluster(Entry.Fence sequencer) {
+        return isFirstWatched && peers.suspicion(sequencer.address()) >= 1;
     }
 
     private boolean isTimeToLook(TableState state) {

@@ -101,6 +101,20 @@ class FailoverTest {
         third.append(1);
     }
 
+    @Test
+    void aTableThatIsOnlyReadGetsASequencerAfterAllCoordinatorsWereReplaced() {
+        Cluster.Node newcomer = cluster.startRemote("newcomer");
+        newcomer.hearsPings = false;
+        newcomer.suspects.add("old");
+        newcomer.feedLink = question -> new byte[0];
+        newcomer.assertCurrent();
+
+        cluster.clock.advance(Duration.ofSeconds(5));
+        newcomer.ledger.tidy();
+
+        assertThat(sequencer()).isEqualTo("newcomer");
+    }
+
     private void greet() {
         for (int round = 0; round < 3; round++) {
             cluster.clock.advance(Duration.ofSeconds(5));
