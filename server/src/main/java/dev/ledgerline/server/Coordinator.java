@@ -75,7 +75,7 @@ public final class Coordinator implements AutoCloseable {
         Guard guard = new Guard(tokens, address.isLoopback(), address.hosts());
         CoordinatorConfig.Tls pem = config.tls();
         SSLContext tls = pem == null ? null : PemFiles.toContext(pem.certificate(), pem.key());
-        Admission admission = Admission.forHeap(config.heapBytes());
+        Admission admission = Admission.forHeap(config.heapBytes(), Stores.isRemote(config.store()));
         RequestMetrics requests = new RequestMetrics();
         listener = own(new HttpListener(address.socket(), tls, admission, requests));
         url = address.url(listener.port());

@@ -72,9 +72,13 @@ public final class Stores {
         return new CheckedStore(scheduled(store, resources), new StoreCheck(store, resources.platform()));
     }
 
+    /** Whether the location names an object store, and no directory. */
+    public static boolean isRemote(String location) {
+        return location.contains("://");
+    }
+
     private static Store find(String location) {
-        int schemeEnd = location.indexOf("://");
-        if (schemeEnd < 0 && !location.isBlank()) {
+        if (!isRemote(location) && !location.isBlank()) {
             return DirectoryStore.open(Path.of(location));
         }
         for (StoreProvider provider : ServiceLoader.load(StoreProvider.class, Stores.class.getClassLoader())) {

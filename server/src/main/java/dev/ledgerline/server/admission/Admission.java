@@ -50,6 +50,9 @@ public record Admission(
     /** Refusing costs less than a closed connection, and leaves no backlog for after the overload. */
     private static final Duration WAIT_IN_OVERLOAD = Duration.ofSeconds(1);
 
+    /** A smaller process has no room for more threads. */
+    private static final long ROOMY_HEAP_BYTES = 512 << 20;
+
     /** An idle connection takes about an eighth of this. */
     private static final long HEAP_BYTES_PER_CONNECTION = 28 << 10;
 
@@ -57,12 +60,18 @@ public record Admission(
     private static final long HEAP_BYTES_PER_REQUEST = 80 << 10;
 
     public static Admission forHeap(long heapBytes) {
+        return forHeap(heapBytes, false);
+    }
+
+    /** On a remote store a read spends most of its time waiting for its proof, so more places are needed to fill the cores. */
+    public static Admission forHeap(long heapBytes, boolean isStoreRemote) {
+        int readers = isStoreRemote && heapBytes >= ROOMY_HEAP_BYTES
+                ? scaled(heapBytes, 8, 8, 128)
+                : scaled(heapBytes, 16, 8, 64);
         int writers = scaled(heapBytes, 10, 16, 256);
         int waiters = scaled(heapBytes, 0.2, 512, 8192);
         return new Admission(
-                new Lane("reads", scaled(heapBytes, 16, 8, 64), waiters, SHORT_WAIT)
-                        .limitingKinds()
-                        .sheddingAfter(WAIT_IN_OVERLOAD),
+                new Lane("reads", readers, waiters, SHORT_WAIT).limitingKinds().sheddingAfter(WAIT_IN_OVERLOAD),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
                 new Lane("commits", writers, waiters, SHORT_WAIT).sheddingAfter(WAIT_IN_OVERLOAD),
                 new Lane("peers", scaled(heapBytes, 8, 30, 256), waiters, SHORT_WAIT),
