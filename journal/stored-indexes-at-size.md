@@ -18,7 +18,7 @@ Each had its own table of 60M files in a directory. The job was `bench job --war
 | the store, GiB | 24 | 33 |
 
 The merge and the large plans got slower. The slowest tasks queued for 9 s and then computed for 85 ms, and 300 of those on the three cores that costly work may use are 8.5 s.
-In a profile at a smaller size, 44% of the work on a result was indexing it. Having the workers build those indexes is untried.
+In a profile at a smaller size, 44% of the work on a result was indexing it. [What was done about it](a-merges-results.md) has a page of its own.
 
 ## Scattered keys
 

@@ -39,7 +39,7 @@ With uniform keys and 50 commits a second, a coordinator answered 4,214 plans a 
 ## What is still missed
 
 - **The seconds after a merge.** At 500 plans a second the p99 is about 5 ms in most seconds, but 270 to 420 ms in the four after a merge of 2M files commits. The wait is for turns, while every plan visits 300 new runs and compaction has half of the cores.
-- **The merge itself** takes 10 s at 60M files, and took 5.4 to 7.4. A task computes for 85 ms, so 300 of them need 8.5 s on the three cores that costly work gets. Of the work on a result, 56% checks it and 44% indexes it. Workers could build those indexes.
+- **The merge itself** takes 10 s at 60M files, and took 5.4 to 7.4. A task computes for 85 ms, so 300 of them need 8.5 s on the three cores that costly work gets. Of the work on a result, 56% checks it and 44% indexes it. [That cost has since been cut](a-merges-results.md).
 - **Overload.** On one core with a capacity of 1,027 plans a second, three times that left 721 and 625 a second answered in time, and 308 under a profiler. With two pools of threads, as before, it was 556. Requests wait before they reach a lane, and the compiler and collector took half of the core. Four cores were not tried.
 - **The distant store.** With one coordinator and 100 tasks, the slowest queued for 1.2 s. Each holds one of eight places while it waits for the store and the proof, 450 ms on average.
 

@@ -63,6 +63,26 @@ class ColumnIndexTest {
     }
 
     @Test
+    void aSmallRunsIndexHoldsNoEntriesAndGivesTheSameReply() {
+        try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE)) {
+            add(fixture, 10_000);
+            String sql = "id BETWEEN %d AND %d".formatted(ScatteredRun.IDS / 4, ScatteredRun.IDS / 3);
+            PlanFormat format = PlanFormat.jsonLines(fixture.table, 1, false);
+            String unindexed = new String(PlannerFixture.joined(fixture.chunks(sql, format)), UTF_8);
+            long diskBytes = fixture.resources.disk().usedBytes();
+
+            fixture.awaitIndexes();
+
+            assertThat(fixture.explain(sql).terms().get(0).indexesUsed()).isOne();
+            assertThat(fixture.resources.disk().usedBytes() - diskBytes).isBetween(1L, 12 * 10_000L);
+            assertThat(unindexed.lines()).hasSizeGreaterThan(100);
+            assertThat(PlannerFixture.joined(fixture.chunks(sql, format)))
+                    .asString(UTF_8)
+                    .isEqualTo(unindexed);
+        }
+    }
+
+    @Test
     void anIndexBuiltInLittleMemoryIsAsExactAndNearlyAsQuick() {
         try (PlannerFixture fixture = new PlannerFixture(ScatteredRun.TABLE, TestResources.inline(64L << 20))) {
             ScatteredRun run = add(fixture, 1_000_000);
