@@ -47,3 +47,8 @@ With uniform keys and 50 commits a second, a coordinator answered 4,214 plans a 
 
 A coordinator of 256 MiB peaked at 255. The first suspect was the single pool of threads. It was the archive of classes, which is all resident, and had grown from 34 to 54 MB by taking in the S3 client.
 With an archive for each kind of store the peak was 233.
+
+## Places for reads on an object store
+
+A plan keeps its place while it waits for its proof. With 120 clients on the distant store and 2M files, plans queued for 107 ms and waited 43 for the proof, and a coordinator answered 784 a second.
+With twice the places it answered 990, on a machine that had become much busier. Saturated so during a merge, and with all its heap touched, it peaked at 955 MiB. Waiting without a thread would lift the limit, and is not built.
