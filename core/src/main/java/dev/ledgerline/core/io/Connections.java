@@ -144,6 +144,10 @@ final class Connections {
         return withdraw(place) ? null : place;
     }
 
+    synchronized boolean isCrowded() {
+        return !waiting.isEmpty() && !waiting.first().ioClass.isBackground();
+    }
+
     synchronized int waiting() {
         return waiting.size();
     }

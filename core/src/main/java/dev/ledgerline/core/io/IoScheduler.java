@@ -162,6 +162,11 @@ public final class IoScheduler {
         return connections.most();
     }
 
+    /** Whether calls that somebody is waiting for have to queue. */
+    public boolean isCrowded() {
+        return connections.isCrowded();
+    }
+
     public int waitingCalls() {
         return connections.waiting();
     }

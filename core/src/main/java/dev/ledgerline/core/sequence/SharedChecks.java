@@ -26,6 +26,11 @@ final class SharedChecks<S> {
     /** The same while every proof has a read under way. On a near store, more would only add to its load. */
     private static final long LEAST_HEDGE_NANOS = 8_000_000;
 
+    /** After such a pause a read is repeated only if it is late. Hundreds of quiet tables share no reads, and would swamp the store. */
+    private static final long SELDOM_NANOS = 500_000_000;
+
+    private static final long LEAST_SELDOM_HEDGE_NANOS = 75_000_000;
+
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** How eagerly a proof begins reads: the share of the usual time of one that lies between them, until it has one under way, and from then on. */
@@ -150,6 +155,7 @@ final class SharedChecks<S> {
         private int inFlight;
         private long startedNanos;
         private long usualNanos;
+        private boolean isSeldom;
 
         private Check(Predicate<S> question) {
             this.question = question;
@@ -164,7 +170,12 @@ final class SharedChecks<S> {
                 if (before == null) {
                     return Long.MAX_VALUE;
                 }
-                spacingNanos = proof.haste.spacingNanos(usualNanos, reads > before);
+                if (inFlight == 0) {
+                    isSeldom = reads == 0 || platform.nanoTime() - startedNanos > SELDOM_NANOS;
+                }
+                spacingNanos = isSeldom && reads > before
+                        ? Math.max(LEAST_SELDOM_HEDGE_NANOS, 2 * usualNanos)
+                        : proof.haste.spacingNanos(usualNanos, reads > before);
                 long leftNanos = startedNanos + spacingNanos - platform.nanoTime();
                 if (inFlight >= MAX_READS_IN_FLIGHT) {
                     return spacingNanos;

@@ -8,6 +8,7 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +46,7 @@ public final class Maintenance implements AutoCloseable {
     private static final Duration SHORTEST_HELPER_PAUSE = Duration.ofMillis(250);
 
     /** A table sleeps without waiting for these, since its next request or the schedule sees to them. */
-    private static final Set<String> MADE_UP_LATER = Set.of("follow", "audit", "clean", "vacuum");
+    private static final Set<String> MADE_UP_LATER = Set.of("follow", "audit", "clean", "vacuum", "spread");
 
     private final CountDownLatch stop = new CountDownLatch(1);
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
@@ -113,7 +114,9 @@ public final class Maintenance implements AutoCloseable {
             return false;
         });
         maintenance.loop("schedule", Duration.ofMillis(500), () -> {
-            IoClass.UPKEEP.run(ledger.schedule()::step);
+            if (!maintenance.isStoreCrowded()) {
+                IoClass.UPKEEP.run(ledger.schedule()::step);
+            }
             return false;
         });
         maintenance.loop("failover", Duration.ofMillis(100), () -> {
@@ -162,10 +165,27 @@ public final class Maintenance implements AutoCloseable {
                             ? kind.pause
                             : Collections.max(List.of(kind.pause, SHORTEST_HELPER_PAUSE));
                     Itinerary itinerary = new Itinerary(tables, platform);
-                    loop(kind.name, pause, () -> kind.rounds.visit(itinerary.next()));
+                    loop(kind.name, pause, () -> kind.rounds.visit(whileWanted(kind, itinerary.next())));
                 }
             }
         }
+    }
+
+    /** Among many tables, work that can wait stops while calls queue for the store. Its requests would stand before commits. */
+    private Iterable<OpenTable> whileWanted(Kind kind, Collection<OpenTable> round) {
+        if (!MADE_UP_LATER.contains(kind.name) || tables.areFewAwake()) {
+            return round;
+        }
+        // The large ones must keep up, and a silent log is asked until it answers.
+        return () -> round.stream()
+                .filter(table -> !isStoreCrowded()
+                        || table.isLarge()
+                        || table.log().log().hasBeenSilentFor(Duration.ZERO))
+                .iterator();
+    }
+
+    private boolean isStoreCrowded() {
+        return ledger.resources().io().isCrowded();
     }
 
     private void putIdleTablesToSleep() {

@@ -28,7 +28,7 @@ class StoreRequestsTest {
     private record Cost(long requests, long listings, long roundTrips) {}
 
     @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
-    @CsvSource({"true,0,7,2", "true,5,8,3", "false,0,7,7", "false,5,7,7"})
+    @CsvSource({"true,0,7,2", "true,5,7,3", "false,0,7,7", "false,5,7,7"})
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));
@@ -38,7 +38,7 @@ class StoreRequestsTest {
     @CsvSource({
         "sequencer,true,0,4,1",
         "follower,true,0,4,1",
-        "follower,true,5,8,1",
+        "follower,true,5,4,1",
         "sequencer,false,0,4,4",
         "follower,false,0,5,5",
         "follower,false,5,5,5"
