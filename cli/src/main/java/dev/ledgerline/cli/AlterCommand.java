@@ -59,6 +59,12 @@ final class AlterCommand extends TableCommand {
     @Option(names = "--unset-property", paramLabel = "NAME", description = "Removes a property.")
     private List<String> unset = new ArrayList<>();
 
+    @Option(
+            names = "--rename-to",
+            paramLabel = "TABLE",
+            description = "Gives the table a free name. It keeps its folder and its versions.")
+    private @Nullable String newName;
+
     @Mixin
     private IndexOptions indexes = new IndexOptions();
 
@@ -88,11 +94,28 @@ final class AlterCommand extends TableCommand {
                 Columns.newNames(renamed), Columns.references(dropped), Columns.newTypes(widened), fields);
         TableChange change =
                 new TableChange(added, retention, changes, indexes.indexColumns(), indexes.keyColumns(), existing);
-        if (change.changesNothing()) {
+        if (newName != null) {
+            rename(table, newName, change);
+            return;
+        } else if (change.changesNothing()) {
             throw LedgerlineException.badRequest(
                     "Say what to change, with --add-column, --rename-column, --drop-column, --widen-column, --retention,"
-                            + " --property, --index-columns, --key-columns, --upkeep, --cluster-by or --target-size.");
+                            + " --property, --index-columns, --key-columns, --upkeep, --cluster-by, --target-size or --rename-to.");
         }
         output.printVersion("Altered " + table.name() + " in", table.alter(change, key.value()));
+    }
+
+    private void rename(TableClient table, String name, TableChange other) throws IOException {
+        String given = key.value();
+        if (!other.changesNothing()) {
+            throw LedgerlineException.badRequest("--rename-to goes with no other change. Run two commands.");
+        } else if (given == null) {
+            table.renameTo(name);
+        } else {
+            table.renameTo(name, given);
+        }
+        output.print(
+                Map.of("name", name),
+                () -> "Renamed " + table.name() + " to " + name + ". Its folder stays where it is.\n");
     }
 }

@@ -147,6 +147,17 @@ class CommandsTest {
     }
 
     @Test
+    void aTableIsRenamedOnceHoweverOftenItsKeyIsRepeated() throws IOException {
+        String other = table + "_renamed";
+        product.output("alter", table, "--rename-to", other, "--idempotency-key", "k");
+        product.output("alter", table, "--rename-to", other, "--idempotency-key", "k");
+
+        assertThat(product.run("describe", table).status()).isNotZero();
+        assertThat(product.output("files", other, "--format", "count")).isEqualTo("2\n");
+        product.output("alter", other, "--rename-to", table);
+    }
+
+    @Test
     void propertiesAreSetByCreateAndChangedByAlter() throws IOException {
         String other = table + "_properties";
         product.output("create", other, "--schema", "id long", "--property", "owner=a=b", "--property", "tier=gold");

@@ -312,6 +312,19 @@ public final class TableClient {
                 routes::version);
     }
 
+    /** Gives the table a free name. It keeps its id, location and versions, and needs a new handle. */
+    public void renameTo(String newName) {
+        routes.change(
+                routes.rename(null).json(Map.of("to", newName)),
+                true,
+                request -> transport.send(request, Response::status));
+    }
+
+    /** The same under a key of your own, which may be repeated when the table no longer has this name. */
+    public void renameTo(String newName, String idempotencyKey) {
+        transport.send(routes.rename(idempotencyKey).json(Map.of("to", newName)), Response::status);
+    }
+
     public void drop() {
         drop(routes.nameChange("DELETE", null));
     }

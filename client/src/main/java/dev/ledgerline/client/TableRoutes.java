@@ -49,6 +49,11 @@ record TableRoutes(
         return keyed(pinned(Request.write(method, path)), key);
     }
 
+    /** Likewise. */
+    Request rename(@Nullable String key) {
+        return keyed(pinned(Request.write("POST", path + "/rename")), key);
+    }
+
     private Request positioned(Request request) {
         return position.statedIn(request.onSuccess(position::note));
     }

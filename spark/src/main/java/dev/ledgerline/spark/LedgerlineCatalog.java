@@ -241,7 +241,12 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     }
 
     @Override
-    public void renameTable(Identifier from, Identifier to) {
-        throw LedgerlineException.badRequest("A Ledgerline table cannot be renamed, since its name is its folder's.");
+    public void renameTable(Identifier from, Identifier to) throws NoSuchTableException {
+        // Spark passes the new name as it was written, so it may begin with this catalog's.
+        boolean isQualified = to.namespace().length == 1 && to.namespace()[0].equalsIgnoreCase(name);
+        load(from, LedgerlineTable.Purpose.READ)
+                .ref()
+                .client()
+                .renameTo(isQualified ? to.name() : client(to).name());
     }
 }

@@ -168,7 +168,8 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
             String cause =
                     switch (e.code()) {
                         case VERSION_EXPIRED -> "needs a version that is past the table's retention";
-                        case NOT_FOUND -> "has lost its table, which was dropped or replaced";
+                        case NOT_FOUND ->
+                            "has lost its table, which was dropped or replaced, or renamed (then go on under the new name)";
                         default -> throw e;
                     };
             throw new LedgerlineException(

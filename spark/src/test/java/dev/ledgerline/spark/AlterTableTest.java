@@ -48,6 +48,11 @@ class AlterTableTest extends OnSpark {
                 .hasStackTraceContaining("columns")
                 .hasStackTraceContaining("Nothing was written");
 
-        assertThat(rows("SELECT a FROM ledger.traded WHERE b <= 2")).containsExactly("{\"a\":100}", "{\"a\":200}");
+        sql(
+                "ALTER TABLE ledger.traded RENAME TO ledger.traded_once",
+                "ALTER TABLE ledger.traded_once RENAME TO traded_twice");
+        assertThat(client.tables()).doesNotContain("traded", "traded_once");
+        assertThat(rows("SELECT a FROM ledger.traded_twice WHERE b <= 2"))
+                .containsExactly("{\"a\":100}", "{\"a\":200}");
     }
 }

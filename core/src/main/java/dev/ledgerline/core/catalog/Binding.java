@@ -1,5 +1,6 @@
 package dev.ledgerline.core.catalog;
 
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,7 +54,7 @@ public final class Binding {
 
     /** Where the catalog keeps how far this log has reached. Empty while the log is unpublished. */
     public Optional<Store> milestoneFolder() {
-        return Optional.ofNullable(published).map(own -> own.catalog().milestoneFolder(name, placement));
+        return Optional.ofNullable(published).map(own -> own.catalog().milestoneFolder(placement));
     }
 
     /** Whether the catalog named this log at some moment during the call. Two small requests, side by side. */
@@ -127,6 +128,30 @@ public final class Binding {
             end(successor);
         }
         throw new TableEndedException(name);
+    }
+
+    /**
+     * The same for a rename, which seals the log for every record but the one that it leads to.
+     *
+     * @param departure that of the log's last rename, if any
+     */
+    public void yieldToRename(@Nullable CatalogRecord departure) {
+        CatalogRecord own = record();
+        if (own == null || departure == null || !isLeftBy(departure)) {
+            return;
+        } else if (departure.follows(own)) {
+            yieldTo(departure);
+        }
+        requireInForce();
+        throw new CorruptException(
+                Catalog.nameOf(name, own.number()), "the log that it names has been given another name");
+    }
+
+    /** Whether a log whose last rename has this departure belongs to another record. */
+    public boolean isLeftBy(@Nullable CatalogRecord departure) {
+        CatalogRecord own = record();
+        Rename rename = departure == null ? null : departure.rename();
+        return own != null && rename != null && !(rename.to().equals(name) && rename.toNumber() == own.number());
     }
 
     /** Publishes the record in the log's seal, or the successor of a damaged log. Returns the one that came first. */

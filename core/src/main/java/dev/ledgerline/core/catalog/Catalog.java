@@ -112,17 +112,35 @@ public final class Catalog {
         Envelope.CATALOG.create(root, MARK, new Mark(unexamined));
     }
 
-    /** The record in force, which is durable. Null if the name has never been used. Writes nothing. */
+    /** The record in force, which is durable. Null if the name has never been used. Writes only to finish a rename. */
     public @Nullable CatalogRecord newest(String name) {
         return IoClass.LOG.call(() -> {
             CatalogRecord stored = newestStored(name);
             if (stored != null) {
-                return stored;
+                return tryFinishRename(stored) ? newest(name) : stored;
             } else if (!awaitsMigration(name)) {
                 return newestStored(name);
             }
             return new FolderLogs(root.under(name)).hasOldLog() ? CatalogRecord.inPlace(name, null) : null;
         });
+    }
+
+    /** A name that is reserved belongs to the table as soon as its old one has been freed for it. */
+    private boolean tryFinishRename(CatalogRecord record) {
+        Rename rename = record.reservation();
+        CatalogRecord old = rename == null ? null : read(rename.from(), rename.fromNumber());
+        if (rename == null || old == null || !rename.equals(old.departure())) {
+            return false;
+        }
+        publish(
+                record,
+                CatalogRecord.binding(
+                        record.name(),
+                        record,
+                        rename.placement(),
+                        Objects.requireNonNull(record.tableId()),
+                        record.key()));
+        return true;
     }
 
     /** The record with this number, which is then durable, or null. */
@@ -169,8 +187,9 @@ public final class Catalog {
         });
     }
 
-    Store milestoneFolder(String name, Placement placement) {
-        return milestoneFolder(root, name, placement);
+    /** It stays where it is when the table is renamed. */
+    Store milestoneFolder(Placement placement) {
+        return milestoneFolder(root, placement.firstName(), placement);
     }
 
     /** It sorts before the name's records, so that a copy of the store in the order of names brings it first. */

@@ -48,6 +48,12 @@ public record Placement(@Tag("l") String location, @Tag("i") String incarnation)
         return incarnation.isEmpty();
     }
 
+    /** The name that its table was created with. */
+    String firstName() {
+        int end = location.indexOf(SEPARATOR);
+        return end < 0 ? location : location.substring(0, end);
+    }
+
     public Store folder(Store root) {
         return root.under(location);
     }

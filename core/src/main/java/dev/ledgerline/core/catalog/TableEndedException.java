@@ -11,6 +11,8 @@ public final class TableEndedException extends LedgerlineException {
     private static final long serialVersionUID = 1;
 
     public TableEndedException(String name) {
-        super(ErrorCode.NOT_FOUND, "The table " + name + " was dropped or replaced. Nothing was written.");
+        super(
+                ErrorCode.NOT_FOUND,
+                "The table " + name + " was dropped or replaced, or has another name. Nothing was written.");
     }
 }

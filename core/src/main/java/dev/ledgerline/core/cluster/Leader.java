@@ -3,6 +3,8 @@ package dev.ledgerline.core.cluster;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.cleanup.Cleaner;
 import dev.ledgerline.core.cleanup.Pins;
@@ -62,7 +64,8 @@ public final class Leader {
             @Override
             public List<Entry> decide(TableState draft) {
                 requireSealable(draft, seal);
-                return List.of(new Entry.Sealed(seal.successor()));
+                CatalogRecord next = seal.successor();
+                return List.of(next.departure() == null ? new Entry.Sealed(next) : new Entry.Renamed(next));
             }
 
             /** Whoever finds a seal then has no commit to serve that the sequencer has yet to confirm. */
@@ -73,9 +76,23 @@ public final class Leader {
         });
     }
 
+    void cancelRenames() {
+        table.sequencer().submit(draft -> List.of(new Entry.RenamesCancelled()));
+    }
+
     private void requireSealable(TableState draft, Request.Seal seal) {
-        if (!Objects.equals(draft.exists() ? draft.id() : null, seal.tableId())) {
+        CatalogRecord own = table.binding().record();
+        // The table may have left this name and come back.
+        if ((own != null && !seal.successor().follows(own))
+                || !Objects.equals(draft.exists() ? draft.id() : null, seal.tableId())) {
             throw LedgerlineException.notFound("The table " + table.name() + " was dropped. Nothing was written.");
+        }
+        Rename rename = seal.successor().departure();
+        if (rename != null && rename.seenSlot() < draft.naming().cancelledSlot()) {
+            throw LedgerlineException.conflict(
+                    "Another request has claimed a name that was reserved for %s, which was not renamed. To try anew, give it another key."
+                            .formatted(table.name()),
+                    draft.version());
         }
         Long exact = seal.version();
         if (draft.exists()

@@ -97,6 +97,14 @@ public sealed interface Request {
         }
     }
 
+    record CancelRenames() implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.cancelRenames();
+            return Answer.of(NOTHING);
+        }
+    }
+
     record Commit(CommitRequest commit, @Nullable Findings findings) implements Request {
         public Commit(CommitRequest commit) {
             this(commit, null);

@@ -94,7 +94,8 @@ public final class Translation implements OldFormats {
                 List.copyOf(keys),
                 List.copyOf(refusals),
                 null,
-                0);
+                0,
+                null);
     }
 
     private static MergePlan plan(Stored.MergePlan old) {

@@ -77,6 +77,14 @@ public sealed interface Entry {
     @Tag("seal")
     record Sealed(@Tag("n") CatalogRecord successor) implements Entry {}
 
+    /** Like a seal for the log's present name. It ends the term, and the log goes on under the name that it leads to. */
+    @Tag("rename")
+    record Renamed(@Tag("n") CatalogRecord departure) implements Entry {}
+
+    /** No rename that has reserved its name by now may take effect. */
+    @Tag("stay")
+    record RenamesCancelled() implements Entry {}
+
     /**
      * A version.
      *

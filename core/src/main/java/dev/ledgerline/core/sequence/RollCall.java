@@ -19,7 +19,7 @@ public final class RollCall {
     private final Members members;
     private final Feed.Line line;
 
-    private record Answer(String incarnation, List<LogCheck.Seen> seen) {}
+    private record Answer(String log, List<LogCheck.Seen> seen) {}
 
     private RollCall(TableLog table, Members members, Feed.Line line) {
         this.table = table;
@@ -43,7 +43,7 @@ public final class RollCall {
         return Envelope.MESSAGE.seal(
                 table == null
                         ? new Answer("", List.of())
-                        : new Answer(incarnationOf(table), table.head().seen()));
+                        : new Answer(logOf(table), table.head().seen()));
     }
 
     private List<LogCheck.Seen> seenByOthers() {
@@ -64,10 +64,10 @@ public final class RollCall {
             return List.of();
         }
         Answer answer = Envelope.MESSAGE.open("the reply of " + member.address(), reply, Answer.class);
-        return answer.incarnation().equals(incarnationOf(table)) ? answer.seen() : List.of();
+        return answer.log().equals(logOf(table)) ? answer.seen() : List.of();
     }
 
-    private static String incarnationOf(TableLog table) {
-        return table.binding().placement().incarnation();
+    private static String logOf(TableLog table) {
+        return table.binding().placement().logPath();
     }
 }

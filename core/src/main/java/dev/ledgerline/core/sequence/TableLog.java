@@ -125,6 +125,7 @@ public record TableLog(
 
     /** {@code newest}, unless the log has been sealed or is gone. For whoever is about to answer from it. */
     public TableState served(TableState newest) {
+        binding().yieldToRename(newest.naming().departure());
         binding().yieldTo(newest.successor());
         CatalogRecord record = binding().record();
         if (newest.identity() == null && record != null && record.tableId() != null) {

@@ -178,9 +178,20 @@ public final class Takeover {
 
     /** A seal counts only once it is sure to be in the log. */
     private void yieldToSealIn(TableState found) {
-        if (found.successor() != null) {
-            log.binding().yieldTo(head.probe().successor());
+        if (isSealed(found)) {
+            yieldToSeal();
         }
+    }
+
+    private boolean isSealed(TableState state) {
+        return state.successor() != null
+                || log.binding().isLeftBy(state.naming().departure());
+    }
+
+    private void yieldToSeal() {
+        TableState newest = head.probe();
+        log.binding().yieldToRename(newest.naming().departure());
+        log.binding().yieldTo(newest.successor());
     }
 
     private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen, Executor lastStep) {
@@ -212,7 +223,7 @@ public final class Takeover {
             lead(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()), fenced, lastStep);
         } else {
             log.markers().delete(term.get());
-            log.binding().yieldTo(head.probe().successor());
+            yieldToSeal();
         }
     }
 
@@ -256,7 +267,7 @@ public final class Takeover {
         boolean isSameTerm = isOfEarlierFormat(seen)
                 ? !isOfEarlierFormat(end) && end.termOrdinal() == 0
                 : end.digest() == seen.digest();
-        return isSameTerm && end.successor() == null && end.features().isWritable() ? end : null;
+        return isSameTerm && !isSealed(end) && end.features().isWritable() ? end : null;
     }
 
     private static boolean isOfEarlierFormat(TableState state) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusals the latest of creates and drops, oldest first. Like {@code keys}, they have since moved to the catalog
  * @param successor the catalog record in the log's seal, or null if it has none
  * @param revisedVersion the last version that changed an existing column, or 0
+ * @param naming null if no rename has been tried
  */
 public record Identity(
         @Tag("i") String id,
@@ -26,7 +27,8 @@ public record Identity(
         @Tag("k") List<Key> keys,
         @Tag("r") List<Refusal> refusals,
         @Tag("n") @Nullable CatalogRecord successor,
-        @Tag("c") long revisedVersion) {
+        @Tag("c") long revisedVersion,
+        @Tag("m") @Nullable Naming naming) {
     public static final int KEPT_KEYS = 256;
 
     /** The hash of an idempotency key, and the table that its write created or dropped. */
@@ -44,18 +46,19 @@ public record Identity(
                 keys,
                 before == null ? List.of() : before.refusals,
                 null,
-                0);
+                0,
+                null);
     }
 
     Identity after(Entry.Dropped entry) {
         return new Identity(
-                id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals, null, revisedVersion);
+                id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals, null, revisedVersion, naming);
     }
 
     Identity after(Entry.NameRefused entry) {
         Refusal refusal = new Refusal(entry.key(), entry.timeMillis());
         return new Identity(
-                id, createdSlot, definition, dropped, keys, latest(refusals, refusal), null, revisedVersion);
+                id, createdSlot, definition, dropped, keys, latest(refusals, refusal), null, revisedVersion, naming);
     }
 
     public boolean hasRefused(String hash) {
@@ -63,12 +66,17 @@ public record Identity(
     }
 
     Identity after(Entry.Sealed entry) {
-        return new Identity(id, createdSlot, definition, true, keys, refusals, entry.successor(), revisedVersion);
+        return new Identity(
+                id, createdSlot, definition, true, keys, refusals, entry.successor(), revisedVersion, naming);
     }
 
     Identity withDefinition(TableDefinition next, long version) {
         long revised = next.revision() == definition.revision() ? revisedVersion : version;
-        return new Identity(id, createdSlot, next, dropped, keys, refusals, null, revised);
+        return new Identity(id, createdSlot, next, dropped, keys, refusals, null, revised, naming);
+    }
+
+    Identity withNaming(Naming next) {
+        return new Identity(id, createdSlot, definition, dropped, keys, refusals, successor, revisedVersion, next);
     }
 
     /** Later formats keep the key of every create, so no table that has one goes back to format 1. */

@@ -114,6 +114,10 @@ public record TableState(
         return identity == null ? null : identity.successor();
     }
 
+    public Naming naming() {
+        return Objects.requireNonNullElse(identity == null ? null : identity.naming(), Naming.NONE);
+    }
+
     public Snapshot files() {
         return layout.files();
     }

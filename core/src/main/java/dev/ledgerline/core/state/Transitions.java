@@ -119,6 +119,13 @@ public final class Transitions {
             return state.withSequencer(null);
         } else if (entry instanceof Entry.Sealed sealed) {
             return state.withIdentity(state.requireIdentity().after(sealed)).withSequencer(null);
+        } else if (entry instanceof Entry.Renamed renamed) {
+            Naming naming = new Naming(renamed.departure(), state.naming().cancelledSlot());
+            return state.withIdentity(state.requireIdentity().withNaming(naming))
+                    .withSequencer(null);
+        } else if (entry instanceof Entry.RenamesCancelled) {
+            Naming naming = new Naming(state.naming().departure(), state.slot());
+            return state.withIdentity(state.requireIdentity().withNaming(naming));
         } else if (entry instanceof Entry.Created created) {
             Identity identity = Identity.created(state.identity(), created, state.slot());
             return emptied(state, created.key(), 0, created.timeMillis(), identity, upkeep.forNewTable(state.slot()));

@@ -9,6 +9,7 @@ import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Decisions;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.commit.KeySearch;
@@ -58,7 +59,7 @@ final class NameChanges {
      * @param table null if the record names no log
      * @param state null if there is no log, or it is damaged
      */
-    private record Holder(
+    record Holder(
             @Nullable CatalogRecord record,
             @Nullable OpenTable table,
             @Nullable TableState state,
@@ -94,6 +95,17 @@ final class NameChanges {
     NameKey keyOf(String name, String request, @Nullable String given) {
         String hash = KeySearch.hashOrMint(request, given, resources.platform());
         return new NameKey(name, hash, given != null, catalog, new Decisions(root, name));
+    }
+
+    NameKey sameKeyFor(String name, NameKey key) {
+        return new NameKey(name, key.hash(), key.isRepeatable(), catalog, new Decisions(root, name));
+    }
+
+    /** See {@link Renames#rename}. Upkeep is scheduled by name. */
+    String rename(String from, String to, TablePin pin, @Nullable String key) {
+        String id = new Renames(this, catalog, finder).rename(from, to, pin, key);
+        new ChangeNotes(root).leave(to);
+        return id;
     }
 
     /** Returns the id of the table that {@code key} has created, now or before. */
@@ -244,7 +256,7 @@ final class NameChanges {
     }
 
     /** Runs {@code change} on what the name stands for, and again while it returns null or that has changed. */
-    private <T> T attempt(String name, Function<Holder, @Nullable T> change) {
+    <T> T attempt(String name, Function<Holder, @Nullable T> change) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             try {
                 T result = change.apply(holderOf(name));
@@ -281,7 +293,11 @@ final class NameChanges {
     }
 
     /** Ends the holder's log on the conditions of a {@link Request.Seal}, and returns the record that follows it. */
-    private CatalogRecord publish(Holder holder, CatalogRecord next, @Nullable Long version, long highestVersion) {
+    CatalogRecord publish(Holder holder, CatalogRecord next, @Nullable Long version, long highestVersion) {
+        Rename reservation = holder.record == null ? null : holder.record.reservation();
+        if (reservation != null) {
+            settle(reservation);
+        }
 
         if (holder.table != null && holder.state != null && holder.state.identity() != null) {
             try {
@@ -293,7 +309,7 @@ final class NameChanges {
                     return winner;
                 } else if (e.code() == ErrorCode.NOT_FOUND) {
                     throw new TableEndedException(next.name());
-                } else if (e.code() != ErrorCode.CORRUPT || version != null) {
+                } else if (e.code() != ErrorCode.CORRUPT || version != null || next.departure() != null) {
                     throw e;
                 }
             }
@@ -306,6 +322,20 @@ final class NameChanges {
         } catch (LedgerlineException e) {
             throw outcomeUnknown(e);
         }
+    }
+
+    /** Afterwards the rename has its record under the new name, or can never take effect. */
+    private void settle(Rename rename) {
+        attempt(rename.from(), source -> {
+            if (source.table != null && source.nextNumber() == rename.fromNumber()) {
+                if (source.damage != null) {
+                    throw source.damage;
+                }
+                source.table.router().send(new Request.CancelRenames());
+            }
+            return source;
+        });
+        catalog.newest(rename.to());
     }
 
     /** Whoever met the seal may have published it, whatever became of the reply. */
@@ -345,7 +375,7 @@ final class NameChanges {
         }
     }
 
-    private static LedgerlineException exists(Holder holder) {
+    static LedgerlineException exists(Holder holder) {
         String name = Objects.requireNonNull(holder.record).name();
         String damage = holder.damage == null ? "" : " " + holder.damage.detail();
         return LedgerlineException.conflict("The table " + name + " exists already." + damage, holder.version());

@@ -31,8 +31,20 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
         if (decision == null || decision.number() == null) {
             return decision == null ? null : decision.tableId();
         }
-        CatalogRecord record = catalog.read(name, decision.number());
-        return record != null && record.key().equals(hash) ? record.tableId() : null;
+        CatalogRecord record = ownRecord(decision.number());
+        return record == null ? null : record.tableId();
+    }
+
+    /** The record that a copy has published, if any. */
+    @Nullable
+    CatalogRecord record() {
+        Decision decision = isRepeatable ? decisions.find(hash) : null;
+        return decision == null || decision.number() == null ? null : ownRecord(decision.number());
+    }
+
+    private @Nullable CatalogRecord ownRecord(long number) {
+        CatalogRecord record = catalog.read(name, number);
+        return record != null && record.key().equals(hash) ? record : null;
     }
 
     /**
@@ -65,8 +77,8 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
         Long decided =
                 isRepeatable ? decisions.decide(hash, Decision.as(number)).number() : (Long) number;
         if (decided != null && decided != number && isLost(decided)) {
-            throw LedgerlineException.notFound(
-                    "The table " + name + " that this Idempotency-Key was for has been dropped. Nothing was written.");
+            throw LedgerlineException.notFound("The table " + name
+                    + " that this Idempotency-Key was for has been dropped or renamed. Nothing was written.");
         }
         return decided != null && decided == number;
     }

@@ -273,6 +273,14 @@ public final class Table {
         return withHead((on, head) -> on.commits.restore(head, version, options));
     }
 
+    /**
+     * Gives the table a free name. It keeps its id, folder and versions, and this handle ends. A repeat with the same key
+     * succeeds and changes nothing.
+     */
+    public void renameTo(String newName, @Nullable String key) {
+        pin.require(names.rename(name, Ledger.requireName(newName), pin, key));
+    }
+
     /** Ends the table. Its folder stays as it is, and is never used again. */
     public void drop() {
         drop(null);

@@ -6,6 +6,7 @@ import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
@@ -78,7 +79,13 @@ final class TableFinder {
 
     /** @param newest the name's record, if it has one */
     LedgerlineException notFound(String name, @Nullable CatalogRecord newest) {
-        String hint = newest != null
+        Rename departure = newest == null ? null : newest.departure();
+        if (departure != null) {
+            return LedgerlineException.notFound(
+                    "There is no table named %s. It was renamed to %s, and keeps its folder. Repeat there any write whose outcome is unknown."
+                            .formatted(name, departure.to()));
+        }
+        String hint = newest != null && newest.reservation() == null
                 ? " It was dropped. While its folder or a backup is left, `ledgerline recover` brings it back."
                 : unnamed()
                         .findFolder(name)

@@ -63,10 +63,11 @@ record UnnamedLogs(Store root, Resources resources) {
                         .toList();
     }
 
-    /** A log that was stopped for a lost slot could not be sealed. */
+    /** A log that was stopped for a lost slot could not be sealed. One that was renamed rightly goes on. */
     private static boolean goesOnTo(TableLog log, long version) {
         return endOf(log)
-                        .filter(state -> state.exists() && state.version() >= version)
+                        .filter(state ->
+                                state.exists() && state.naming().departure() == null && state.version() >= version)
                         .isPresent()
                 && log.log().notices().list().isEmpty();
     }

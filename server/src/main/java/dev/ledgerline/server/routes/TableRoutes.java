@@ -2,6 +2,7 @@ package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.Field;
@@ -12,9 +13,12 @@ import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Lists, creates, describes, alters and drops tables. */
+/** Lists, creates, describes, alters, renames and drops tables. */
 record TableRoutes(Tables tables, Admission lanes) {
+    record RenameRequest(@Nullable String to) {}
+
     List<Route> routes() {
         return List.of(
                 Route.of("listTables", "GET /v1/tables?name", Role.READ, this::list)
@@ -24,6 +28,7 @@ record TableRoutes(Tables tables, Admission lanes) {
                 Route.of("describeIndexes", "GET /v1/tables/{table}/indexes", Role.READ, this::indexes),
                 Route.of("createTable", "PUT /v1/tables/{table}", Role.ADMIN, this::create),
                 Route.of("alterTable", "PATCH /v1/tables/{table}", Role.ADMIN, this::alter),
+                Route.of("renameTable", "POST /v1/tables/{table}/rename", Role.ADMIN, this::rename),
                 Route.of("dropTable", "DELETE /v1/tables/{table}?version", Role.ADMIN, this::drop));
     }
 
@@ -89,6 +94,20 @@ record TableRoutes(Tables tables, Admission lanes) {
             throw LedgerlineException.badRequest(
                     "The new column '" + added.name() + "' must be nullable, since it is null in every earlier row.");
         }
+    }
+
+    private void rename(Exchange exchange) {
+        exchange.runWithJson(lanes.heavy(), RenameRequest.class, request -> {
+            if (request.to() == null) {
+                throw LedgerlineException.badRequest("Give the new name as \"to\".");
+            } else if (!exchange.access().covers(request.to())) {
+                throw new LedgerlineException(
+                        ErrorCode.FORBIDDEN,
+                        "This token is limited to some tables, and the new name is not among them.");
+            }
+            tables.open(exchange).renameTo(request.to(), CommitRoutes.keyOf(exchange));
+            exchange.sendNoContent();
+        });
     }
 
     private void drop(Exchange exchange) {

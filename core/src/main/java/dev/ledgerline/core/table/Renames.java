@@ -1,0 +1,74 @@
+package dev.ledgerline.core.table;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Rename;
+import dev.ledgerline.core.sequence.TablePin;
+import dev.ledgerline.core.state.TableState;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a table another name: reserves that, seals the log for the old one, and publishes both. Thread-safe. */
+record Renames(NameChanges names, Catalog catalog, TableFinder finder) {
+    /** Returns the id of the table that the key has renamed, now or before. */
+    String rename(String from, String to, TablePin pin, @Nullable String given) {
+        if (from.equals(to)) {
+            throw LedgerlineException.badRequest("The table is named " + to + " already.");
+        }
+        NameKey key = names.keyOf(from, "rename " + from + " " + to, given);
+        String id = names.attempt(from, source -> {
+            String earlier = key.outcome(source.state());
+            if (earlier != null) {
+                return earlier;
+            } else if (source.damage() != null) {
+                throw source.damage();
+            }
+            CatalogRecord record = source.record();
+            TableState state = source.state();
+            if (record == null || state == null || !state.exists()) {
+                throw finder.notFound(from, record);
+            }
+            pin.require(state.id());
+            if (!key.reserve(source.nextNumber())) {
+                return null;
+            }
+            Rename rename = reserve(names.sameKeyFor(to, key), record, state);
+            key.carryOver(state);
+            CatalogRecord departure = record.dropping(state.id(), key.hash()).with(rename);
+            return names.publish(source, departure, null, Long.MAX_VALUE).equals(departure) ? state.id() : null;
+        });
+        // Whoever looks at the new name publishes its record.
+        catalog.newest(to);
+        return id;
+    }
+
+    /** All copies of a request share one reservation, so none takes effect once it has been cancelled. */
+    private Rename reserve(NameKey key, CatalogRecord source, TableState state) {
+        return names.attempt(key.name(), target -> {
+            CatalogRecord made = key.record();
+            if (made == null) {
+                Supplier<LedgerlineException> conflict =
+                        () -> target.isTaken() ? NameChanges.exists(target) : key.refusedBefore(state.version());
+                if (!key.admit("", target.state(), !target.isTaken(), target.nextNumber(), conflict)) {
+                    return null;
+                }
+                key.carryOver(target.state());
+                Rename rename = new Rename(
+                        source.name(),
+                        source.number() + 1,
+                        key.name(),
+                        target.nextNumber() + 1,
+                        Objects.requireNonNull(source.placement()),
+                        state.slot());
+                made = names.publish(
+                        target,
+                        CatalogRecord.reserving(target.record(), rename, state.id(), key.hash()),
+                        null,
+                        Long.MAX_VALUE);
+            }
+            return made.key().equals(key.hash()) ? made.rename() : null;
+        });
+    }
+}
