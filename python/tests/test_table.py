@@ -278,6 +278,8 @@ class TableTest(rig.Cluster):
 
         self.assertEqual(table.scan().to_table().sort_by("b").to_pylist(), [{"b": 1, "c": 0.5, "note": None}, new])
         self.assertEqual(len(table.scan("b = 1").files), 1)
+        self.http("PATCH", "changed", {"tags": {"before": 1}})
+        self.assertEqual(table.tags(), {"before": 1})
         self.assertEqual(table.scan(version=1).to_table().to_pylist(), [{"a": 1, "b": 0.5, "note": "old"}])
         self.command("verify", table.name, "--data")
         self.register(table, pa.table({"c": [1.0]}), {"path": "misnamed.parquet"})

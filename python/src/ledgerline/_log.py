@@ -46,6 +46,10 @@ def _path(pieces: list[str | int | None], rest: bytes) -> str:
     return path
 
 
+def tags(routes: TableRoutes) -> dict[str, int]:
+    return dict(routes.send(Request("GET", "/tags", is_whole=is_json)).json()["tags"])
+
+
 def history(routes: TableRoutes, limit: int, before: int | None) -> list[Commit]:
     request = Request("GET", target("/history", limit=limit, before=before), is_whole=is_json)
     return [_commit(entry) for entry in routes.send(request).json()["commits"]]

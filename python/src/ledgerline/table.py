@@ -54,6 +54,10 @@ class Table:
         """Up to 1,000 versions, newest first."""
         return _log.history(self._routes, limit, before)
 
+    def tags(self) -> dict[str, int]:
+        """The tagged versions, which can be given to `scan`."""
+        return _log.tags(self._routes)
+
     def changes(self, after: int, *, wait_seconds: int = 0) -> Iterator[Change]:
         """The versions from `after` + 1 to the newest. If there is none yet, waits for one, for 60 s at most."""
         return _log.changes(self._routes, after, wait_seconds)

@@ -22,7 +22,8 @@ public record PlanRequest(
         boolean stats,
         @Nullable String from,
         @Nullable String to,
-        @Nullable List<String> statsColumns) {
+        @Nullable List<String> statsColumns,
+        @Nullable String tag) {
 
     /** Every file of the newest version, without statistics. */
     public static final PlanRequest ALL = new PlanRequest(null, null, null, false, null, null);
@@ -34,7 +35,7 @@ public record PlanRequest(
             boolean stats,
             @Nullable String from,
             @Nullable String to) {
-        this(where, version, timestamp, stats, from, to, null);
+        this(where, version, timestamp, stats, from, to, null, null);
     }
 
     public static PlanRequest where(@Nullable String where) {
@@ -42,23 +43,23 @@ public record PlanRequest(
     }
 
     public At at() {
-        return new At(version, timestamp);
+        return new At(version, timestamp, tag);
     }
 
     public PlanRequest at(At at) {
-        return new PlanRequest(where, at.version(), at.timestamp(), stats, from, to, statsColumns);
+        return new PlanRequest(where, at.version(), at.timestamp(), stats, from, to, statsColumns, at.tag());
     }
 
     public PlanRequest withStats(boolean stats) {
-        return new PlanRequest(where, version, timestamp, stats, from, to);
+        return new PlanRequest(where, version, timestamp, stats, from, to, null, tag);
     }
 
     /** Asks for {@code numRecords} and the statistics of these columns alone, which costs far less than all. */
     public PlanRequest withStatsColumns(List<String> columns) {
-        return new PlanRequest(where, version, timestamp, true, from, to, List.copyOf(columns));
+        return new PlanRequest(where, version, timestamp, true, from, to, List.copyOf(columns), tag);
     }
 
     public PlanRequest within(Split split) {
-        return new PlanRequest(where, version, timestamp, stats, split.from(), split.to(), statsColumns);
+        return new PlanRequest(where, version, timestamp, stats, split.from(), split.to(), statsColumns, tag);
     }
 }

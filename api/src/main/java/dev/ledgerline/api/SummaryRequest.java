@@ -22,7 +22,8 @@ public record SummaryRequest(
         boolean byPartition,
         List<String> lowest,
         List<String> highest,
-        List<String> except) {
+        List<String> except,
+        @Nullable String tag) {
     public SummaryRequest {
         lowest = Objects.requireNonNullElse(lowest, List.of());
         highest = Objects.requireNonNullElse(highest, List.of());
@@ -35,10 +36,10 @@ public record SummaryRequest(
 
     public static SummaryRequest of(PlanRequest plan, boolean byPartition, List<String> lowest, List<String> highest) {
         return new SummaryRequest(
-                plan.where(), plan.version(), plan.timestamp(), byPartition, lowest, highest, List.of());
+                plan.where(), plan.version(), plan.timestamp(), byPartition, lowest, highest, List.of(), plan.tag());
     }
 
     public At at() {
-        return new At(version, timestamp);
+        return new At(version, timestamp, tag);
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexColumns replaces the table's list; null leaves it as it is
  * @param keyColumns likewise
  * @param changeColumns comes first, so all else uses the new names
+ * @param tags the versions to name and keep, and with a null the tags to drop
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TableChange(
@@ -27,7 +28,8 @@ public record TableChange(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable String> properties,
         @Nullable List<String> indexColumns,
         @Nullable List<String> keyColumns,
-        @Nullable ColumnChanges changeColumns) {
+        @Nullable ColumnChanges changeColumns,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable Long> tags) {
 
     public TableChange(
             @Nullable List<Field> addColumns,
@@ -35,7 +37,8 @@ public record TableChange(
             @Nullable Map<String, @Nullable String> properties,
             @Nullable List<String> indexColumns,
             @Nullable List<String> keyColumns,
-            @Nullable ColumnChanges changeColumns) {
+            @Nullable ColumnChanges changeColumns,
+            @Nullable Map<String, @Nullable Long> tags) {
         if (addColumns != null && addColumns.stream().anyMatch(Objects::isNull)) {
             throw LedgerlineException.badRequest("Every column needs a name and a type.");
         }
@@ -45,13 +48,15 @@ public record TableChange(
         this.indexColumns = names("indexColumns", indexColumns);
         this.keyColumns = names("keyColumns", keyColumns);
         this.changeColumns = changeColumns == null || changeColumns.changesNothing() ? null : changeColumns;
+        this.tags = tags == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(tags));
+        this.tags.keySet().forEach(At::requireTag);
     }
 
     public TableChange(
             @Nullable List<Field> addColumns,
             @Nullable Duration retention,
             @Nullable Map<String, @Nullable String> properties) {
-        this(addColumns, retention, properties, null, null, null);
+        this(addColumns, retention, properties, null, null);
     }
 
     public TableChange(
@@ -60,7 +65,7 @@ public record TableChange(
             @Nullable Map<String, @Nullable String> properties,
             @Nullable List<String> indexColumns,
             @Nullable List<String> keyColumns) {
-        this(addColumns, retention, properties, indexColumns, keyColumns, null);
+        this(addColumns, retention, properties, indexColumns, keyColumns, null, null);
     }
 
     public TableChange(@Nullable List<Field> addColumns, @Nullable Duration retention) {
@@ -68,15 +73,22 @@ public record TableChange(
     }
 
     public static TableChange ofIndexColumns(List<String> names) {
-        return new TableChange(null, null, null, names, null, null);
+        return new TableChange(null, null, null, names, null, null, null);
     }
 
     public static TableChange ofKeyColumns(List<String> names) {
-        return new TableChange(null, null, null, null, names, null);
+        return new TableChange(null, null, null, null, names, null, null);
     }
 
     public static TableChange of(ColumnChanges changes) {
-        return new TableChange(null, null, null, null, null, changes);
+        return new TableChange(null, null, null, null, null, changes, null);
+    }
+
+    /** Tags a version or, without one, drops the tag. */
+    public static TableChange ofTag(String name, @Nullable Long version) {
+        Map<String, @Nullable Long> tags = new TreeMap<>();
+        tags.put(name, version);
+        return new TableChange(null, null, null, null, null, null, tags);
     }
 
     public boolean changesNothing() {
@@ -85,7 +97,8 @@ public record TableChange(
                 && properties.isEmpty()
                 && indexColumns == null
                 && keyColumns == null
-                && changeColumns == null;
+                && changeColumns == null
+                && tags.isEmpty();
     }
 
     private static @Nullable List<String> names(String setting, @Nullable List<String> given) {

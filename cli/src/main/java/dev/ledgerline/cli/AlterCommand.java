@@ -92,8 +92,8 @@ final class AlterCommand extends TableCommand {
         }
         ColumnChanges existing = new ColumnChanges(
                 Columns.newNames(renamed), Columns.references(dropped), Columns.newTypes(widened), fields);
-        TableChange change =
-                new TableChange(added, retention, changes, indexes.indexColumns(), indexes.keyColumns(), existing);
+        TableChange change = new TableChange(
+                added, retention, changes, indexes.indexColumns(), indexes.keyColumns(), existing, null);
         if (newName != null) {
             rename(table, newName, change);
             return;
@@ -114,8 +114,7 @@ final class AlterCommand extends TableCommand {
         } else {
             table.renameTo(name, given);
         }
-        output.print(
-                Map.of("name", name),
-                () -> "Renamed " + table.name() + " to " + name + ". Its folder stays where it is.\n");
+        output.printOutcome(
+                Map.of("name", name), "Renamed " + table.name() + " to " + name + ". Its folder stays where it is.\n");
     }
 }

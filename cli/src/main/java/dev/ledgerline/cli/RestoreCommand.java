@@ -26,7 +26,7 @@ final class RestoreCommand extends TableCommand {
     @Override
     void run(TableClient table) throws IOException {
         if (at.at().isNewest()) {
-            throw LedgerlineException.badRequest("Say what to restore, with --version or --timestamp.");
+            throw LedgerlineException.badRequest("Say what to restore, with --version, --timestamp or --tag.");
         }
         TableInfo newest = table.describe();
         TableClient same = table.withId(newest.id());

@@ -147,6 +147,21 @@ class CommandsTest {
     }
 
     @Test
+    void aVersionIsTaggedReadByItsTagAndLetGo() throws IOException {
+        product.output("tag", table, "q4");
+        commit(REMOVE_LIGHT);
+
+        assertThat(product.output("tag", table)).containsPattern("q4 +1");
+        assertThat(product.output("files", table, "--tag", "q4", "--format", "count"))
+                .isEqualTo("2\n");
+        assertThat(product.output("files", table, "--tag", "q4")).contains("light.parquet");
+        assertThat(product.output("explain", table, "--tag", "q4", "--where", "kg > 500"))
+                .contains("1 of 2 files");
+        product.output("tag", table, "q4", "--drop");
+        assertThat(product.run("describe", table, "--tag", "q4").status()).isNotZero();
+    }
+
+    @Test
     void aTableIsRenamedOnceHoweverOftenItsKeyIsRepeated() throws IOException {
         String other = table + "_renamed";
         product.output("alter", table, "--rename-to", other, "--idempotency-key", "k");

@@ -55,7 +55,8 @@ public final class Summaries {
                                         request.byPartition(),
                                         List.of(),
                                         List.of(),
-                                        List.copyOf(paths))))
+                                        List.copyOf(paths),
+                                        null)))
                 .filter(Summary::complete);
     }
 

@@ -35,6 +35,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -89,7 +90,10 @@ public final class TableClient {
 
     public TableInfo describe(At at) {
         VersionFloor.Check check = routes.floor().before(at.isNewest());
-        Request request = routes.read("GET", "").query("version", at.version()).query("timestamp", at.timestamp());
+        Request request = routes.read("GET", "")
+                .query("version", at.version())
+                .query("timestamp", at.timestamp())
+                .query("tag", at.tag());
         return transport.send(request, reply -> {
             TableInfo info = reply.json(TableInfo.class);
             check.accept(reply, info.version());
@@ -208,7 +212,7 @@ public final class TableClient {
 
     private static ObjectNode selection(PlanRequest request) {
         ObjectNode body = Json.mapper().valueToTree(request);
-        return body.retain("where", "version", "timestamp");
+        return body.retain("where", "version", "timestamp", "tag");
     }
 
     /** Passes the actions of one version to {@code sink}. Returns only once all have been passed. */
@@ -295,7 +299,11 @@ public final class TableClient {
 
     /** Give an idempotency key of your own if the change may be repeated after this process has crashed. */
     public long alter(TableChange change, @Nullable String idempotencyKey) {
-        return routes.keyedChange(routes.write("PATCH", "").json(change), idempotencyKey, true, routes::version);
+        return routes.keyedChange(
+                routes.write("PATCH", "").json(change),
+                idempotencyKey,
+                change.tags().isEmpty() && change.changeColumns() == null,
+                routes::version);
     }
 
     /**
@@ -310,6 +318,17 @@ public final class TableClient {
                 options.idempotencyKey(),
                 false,
                 routes::version);
+    }
+
+    /** The tagged versions, in the order of their names. {@link TableChange#ofTag} sets and drops them. */
+    public Map<String, Long> tags() {
+        Map<String, Long> tags = new TreeMap<>();
+        transport
+                .send(routes.read("GET", "/tags"), JsonNode.class)
+                .path("tags")
+                .properties()
+                .forEach(tag -> tags.put(tag.getKey(), tag.getValue().asLong()));
+        return tags;
     }
 
     /** Gives the table a free name. It keeps its id, location and versions, and needs a new handle. */

@@ -18,7 +18,10 @@ public final class AtOptions {
                     "Read the version that was newest then, such as '2026-12-01 08:00:00' (UTC unless it has an offset).")
     private @Nullable Instant timestamp;
 
+    @Option(names = "--tag", paramLabel = "NAME", description = "Read the version that has this tag.")
+    private @Nullable String tag;
+
     public At at() {
-        return new At(version, timestamp);
+        return new At(version, timestamp, tag);
     }
 }

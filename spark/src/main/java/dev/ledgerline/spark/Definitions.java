@@ -31,6 +31,7 @@ final class Definitions {
     private static final String CHECKPOINT_INTERVAL = "checkpointInterval";
     private static final String INDEX_COLUMNS = "indexColumns";
     private static final String KEY_COLUMNS = "keyColumns";
+    private static final String TAG = "tag.";
     private static final Set<String> COLUMN_LISTS = Set.of(INDEX_COLUMNS, KEY_COLUMNS);
 
     /** Those that are properties to Ledgerline too. */
@@ -174,6 +175,16 @@ final class Definitions {
                 request.withObjectProperty("properties").put(set.property(), set.value());
             } else if (change instanceof TableChange.RemoveProperty unset && OWN.contains(unset.property())) {
                 request.withObjectProperty("properties").putNull(unset.property());
+            } else if (change instanceof TableChange.SetProperty set
+                    && set.property().startsWith(TAG)) {
+                if (!set.value().matches("[0-9]{1,18}")) {
+                    throw LedgerlineException.badRequest(set.property() + " takes the number of the version to tag.");
+                }
+                request.withObjectProperty("tags")
+                        .put(set.property().substring(TAG.length()), Long.parseLong(set.value()));
+            } else if (change instanceof TableChange.RemoveProperty unset
+                    && unset.property().startsWith(TAG)) {
+                request.withObjectProperty("tags").putNull(unset.property().substring(TAG.length()));
             } else if (change instanceof TableChange.ClusterBy cluster) {
                 putClusterBy(request, cluster.clusteringColumns());
             } else {

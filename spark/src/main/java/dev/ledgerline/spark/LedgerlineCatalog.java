@@ -103,8 +103,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
 
     @Override
     public Table loadTable(Identifier table, String version) {
-        if (!version.matches("[0-9]{1,18}")) {
-            throw LedgerlineException.badRequest("VERSION AS OF takes a version's number, not '" + version + "'.");
+        if (At.isTag(version)) {
+            return load(table, At.tag(version), LedgerlineTable.Purpose.TIME_TRAVEL);
+        } else if (!version.matches("[0-9]{1,18}")) {
+            throw LedgerlineException.badRequest(
+                    "VERSION AS OF takes a version's number or tag, not '" + version + "'.");
         }
         return load(table, At.version(Long.parseLong(version)), LedgerlineTable.Purpose.TIME_TRAVEL);
     }

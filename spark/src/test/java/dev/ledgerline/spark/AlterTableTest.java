@@ -20,6 +20,7 @@ class AlterTableTest extends OnSpark {
                 .containsExactly("{\"id\":1,\"kg\":0.10000000149011612}");
 
         sql(
+                "ALTER TABLE ledger.altered SET TBLPROPERTIES ('tag.first' = 1)",
                 "ALTER TABLE ledger.altered RENAME COLUMN id TO code",
                 "ALTER TABLE ledger.altered DROP COLUMNS IF EXISTS (note, box.h, absent)",
                 "ALTER TABLE ledger.altered ADD COLUMNS (note INT, box.h STRING)");
@@ -29,7 +30,7 @@ class AlterTableTest extends OnSpark {
 
         assertThat(rows("SELECT code, fee, note, box FROM ledger.altered"))
                 .containsExactly("{\"code\":5000000000,\"fee\":1.50,\"box\":{\"w\":1,\"h\":\"high\"}}");
-        assertThat(rows("SELECT id, kg, note, box.h FROM ledger.altered VERSION AS OF 1"))
+        assertThat(rows("SELECT id, kg, note, box.h FROM ledger.altered VERSION AS OF 'first'"))
                 .containsExactly("{\"id\":1,\"kg\":0.1,\"note\":\"old\",\"h\":2}");
     }
 

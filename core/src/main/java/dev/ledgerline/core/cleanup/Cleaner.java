@@ -60,6 +60,9 @@ public final class Cleaner {
         TableDefinition definition = state.definition();
         long nextRoot =
                 table.versions().kept(state).upkeep().cleanup().floorVersion() + definition.checkpointInterval();
+        if (nextRoot + definition.checkpointInterval() > state.upkeep().oldestTaggedVersion()) {
+            return OptionalLong.empty();
+        }
         return table.roots()
                 .newestFirst()
                 .skip(LATER_ROOTS)

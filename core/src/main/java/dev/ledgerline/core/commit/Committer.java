@@ -100,6 +100,7 @@ public final class Committer {
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
         private final Expiry expiry;
+        private final Tagging tagging;
         private final SingleUse singleUse;
         private final Loan foundRows = table.storage().resources().cache().newLoan();
         private @Nullable ReadCheck readCheck;
@@ -121,6 +122,7 @@ public final class Committer {
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
             this.expiry = new Expiry(table.versions(), request.alteration());
+            this.tagging = Tagging.of(request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY);
             this.readCheck = readCheck;
@@ -175,6 +177,7 @@ public final class Committer {
                         resolution.adds().foundBytes() + resolution.removes().foundBytes());
             }
             try {
+                tagging.requireRetained(table.versions(), state);
                 singleUse.advance(table.head().peek());
                 followRead();
             } catch (LedgerlineException e) {
@@ -276,7 +279,8 @@ public final class Committer {
                     StockAppend.makeRoomFor(epoch, draft));
             return request.alteration() == null
                     ? List.of(commit)
-                    : Stream.concat(expiry.entries(draft).stream(), Stream.of(commit))
+                    : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
+                            .flatMap(List::stream)
                             .toList();
         }
 

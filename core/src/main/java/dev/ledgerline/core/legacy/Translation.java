@@ -14,6 +14,7 @@ import dev.ledgerline.core.state.Upkeep;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Turns whole objects of formats 1 and 2 into today's. */
@@ -72,7 +73,8 @@ public final class Translation implements OldFormats {
                         upkeep.damaged(),
                         List.of(),
                         List.of(),
-                        null));
+                        null,
+                        Map.of()));
     }
 
     private static Identity identity(Stored.Identity old) {

@@ -284,6 +284,10 @@ public sealed interface Entry {
     @Tag("unpin")
     record Unpinned(@Tag("i") String id) implements Entry {}
 
+    /** From here on, these are all the tags. Each keeps its version and the later ones, whatever the retention. */
+    @Tag("tags")
+    record Tagged(@Tag("t") Map<String, Long> tags) implements Entry {}
+
     /** From here on, these are all the columns that are indexed without being declared. */
     @Tag("adopt")
     record ColumnsAdopted(@Tag("c") List<AdoptedColumn> columns) implements Entry {}

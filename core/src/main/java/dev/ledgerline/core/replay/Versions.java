@@ -84,7 +84,7 @@ public final class Versions {
     /** A version expires when it has been out of date for the whole retention period. The newest never does. */
     public void requireRetained(TableState head, long version) {
         requireKept(head, version);
-        if (version < head.version() && hasExpired(head, version)) {
+        if (version < Math.min(head.version(), head.upkeep().oldestTaggedVersion()) && hasExpired(head, version)) {
             throw expired("Version " + version, head);
         }
         requireUnvacuumed(head, version);
@@ -149,7 +149,8 @@ public final class Versions {
     public long oldestRetained(TableState head) {
         long cutoffMillis = cutoffMillis(head);
         long low = kept(head).oldestVersion();
-        long high = Math.max(low, newestAt(head, cutoffMillis - 1));
+        long high = Math.max(
+                low, Math.min(newestAt(head, cutoffMillis - 1), head.upkeep().oldestTaggedVersion()));
         // Nearly always the store's date of that version agrees with its own.
         for (long version = high; low < high; version = (low + high + 1) / 2) {
             if (storedMillis(head, version) < cutoffMillis) {

@@ -176,13 +176,20 @@ public record TableState(
         return upkeep.pins().stream().filter(pin -> pin.id().equals(id)).findAny();
     }
 
-    /** The oldest version that an open merge reads or a pin keeps, whatever the retention. Otherwise the largest number. */
+    /** The oldest version that an open merge reads or a pin or tag keeps, whatever the retention. Otherwise the largest number. */
     public long oldestHeldVersion() {
         return LongStream.concat(
                         merges.stream().mapToLong(Entry.MergeOpened::readVersion),
                         upkeep.pins().stream().mapToLong(Entry.Pinned::version))
-                .min()
-                .orElse(Long.MAX_VALUE);
+                .reduce(upkeep.oldestTaggedVersion(), Math::min);
+    }
+
+    public long taggedVersion(String tag) {
+        return Optional.ofNullable(upkeep.tags().get(tag)).orElseThrow(() -> noSuchTag(tag));
+    }
+
+    public static LedgerlineException noSuchTag(String tag) {
+        return LedgerlineException.notFound("The table has no tag " + tag + ". `ledgerline tag TABLE` lists them.");
     }
 
     public TableState withLayout(Layout next) {

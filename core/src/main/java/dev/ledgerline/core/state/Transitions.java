@@ -165,6 +165,8 @@ public final class Transitions {
             return state.withUpkeep(upkeep.announced(announced.cleanup()));
         } else if (entry instanceof Entry.ColumnsAdopted adopted) {
             return state.withUpkeep(upkeep.adopting(adopted.columns()));
+        } else if (entry instanceof Entry.Tagged tagged) {
+            return state.withUpkeep(upkeep.withTags(tagged.tags()));
         } else if (entry instanceof Entry.Pinned pin) {
             return state.withUpkeep(upkeep.withPins(plus(upkeep.pins(), List.of(pin))));
         } else if (entry instanceof Entry.Unpinned released) {

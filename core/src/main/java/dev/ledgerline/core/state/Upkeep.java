@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param pins the versions that are being copied
  * @param adopted the columns that are indexed because plans use them
  * @param divergedSlot after which this process's layout is not the log's, having avoided damage; null in every root
+ * @param tags the named versions
  */
 public record Upkeep(
         @Tag("v") long checkpointVersion,
@@ -32,11 +34,18 @@ public record Upkeep(
         @Tag("d") List<RunId> damaged,
         @Tag("p") List<Entry.Pinned> pins,
         @Tag("a") List<AdoptedColumn> adopted,
-        @Tag("y") @Nullable Long divergedSlot) {
-    static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), List.of(), List.of(), null);
+        @Tag("y") @Nullable Long divergedSlot,
+        @Tag("t") Map<String, Long> tags) {
+    static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), List.of(), List.of(), null, Map.of());
 
     public Upkeep {
         adopted = Objects.requireNonNullElse(adopted, List.of());
+        tags = Objects.requireNonNullElse(tags, Map.of());
+    }
+
+    /** The largest number if there is none. */
+    public long oldestTaggedVersion() {
+        return tags.values().stream().reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** The ids of the pins that are holds. */
@@ -55,7 +64,16 @@ public record Upkeep(
         return slot < checkpointSlot
                 ? this
                 : new Upkeep(
-                        version, slot, cleanup, vacuumedVersion, repairedSlot, damaged, pins, adopted, divergedSlot);
+                        version,
+                        slot,
+                        cleanup,
+                        vacuumedVersion,
+                        repairedSlot,
+                        damaged,
+                        pins,
+                        adopted,
+                        divergedSlot,
+                        tags);
     }
 
     public Upkeep divergedAt(long slot) {
@@ -74,7 +92,8 @@ public record Upkeep(
                 all,
                 pins,
                 adopted,
-                divergedSlot);
+                divergedSlot,
+                tags);
     }
 
     Upkeep withPins(List<Entry.Pinned> next) {
@@ -87,7 +106,8 @@ public record Upkeep(
                 damaged,
                 next,
                 adopted,
-                divergedSlot);
+                divergedSlot,
+                tags);
     }
 
     Upkeep adopting(List<AdoptedColumn> next) {
@@ -100,7 +120,22 @@ public record Upkeep(
                 damaged,
                 pins,
                 next,
-                divergedSlot);
+                divergedSlot,
+                tags);
+    }
+
+    Upkeep withTags(Map<String, Long> next) {
+        return new Upkeep(
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                vacuumedVersion,
+                repairedSlot,
+                damaged,
+                pins,
+                adopted,
+                divergedSlot,
+                next);
     }
 
     Upkeep converged() {
@@ -109,7 +144,7 @@ public record Upkeep(
 
     Upkeep forNewTable(long slot) {
         Cleanup unthinned = new Cleanup(cleanup.horizonSlot(), cleanup.floorSlot(), cleanup.floorVersion(), 0);
-        return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, pins, adopted, divergedSlot);
+        return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, pins, adopted, divergedSlot, tags);
     }
 
     public Upkeep announced(Cleanup next) {
@@ -122,13 +157,23 @@ public record Upkeep(
                 damaged,
                 pins,
                 adopted,
-                divergedSlot);
+                divergedSlot,
+                tags);
     }
 
     Upkeep vacuumed(long version) {
         long oldest = Math.max(vacuumedVersion, version);
         return new Upkeep(
-                checkpointVersion, checkpointSlot, cleanup, oldest, repairedSlot, damaged, pins, adopted, divergedSlot);
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                oldest,
+                repairedSlot,
+                damaged,
+                pins,
+                adopted,
+                divergedSlot,
+                tags);
     }
 
     Upkeep repaired(long slot) {
@@ -141,7 +186,8 @@ public record Upkeep(
                 damaged,
                 pins,
                 adopted,
-                divergedSlot);
+                divergedSlot,
+                tags);
     }
 
     private Upkeep withDivergedSlot(@Nullable Long slot) {
@@ -154,6 +200,7 @@ public record Upkeep(
                 damaged,
                 pins,
                 adopted,
-                slot);
+                slot,
+                tags);
     }
 }

@@ -235,7 +235,7 @@ final class Commits {
     long alter(TableChange change, CommitOptions options) {
         if (change.changesNothing()) {
             throw LedgerlineException.badRequest(
-                    "Give columns to add or change, a retention, properties, indexColumns or keyColumns.");
+                    "Give columns to add or change, a retention, properties, tags, indexColumns or keyColumns.");
         }
         CommitRequest request = CommitRequest.of(table.current().id(), Change.EMPTY, options, storage.platform());
         return versionOf(request.altering(change));

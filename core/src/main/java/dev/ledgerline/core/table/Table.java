@@ -42,6 +42,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -159,6 +160,10 @@ public final class Table {
                     on.table.head().leads(head) ? null : on.shared.router().tryAsk(head, new Request.TellUpkeep());
             return answer == null ? on.shared.packer().status() : Objects.requireNonNull(answer.upkeep());
         });
+    }
+
+    public Map<String, Long> tags() {
+        return withHead((on, head) -> head.upkeep().tags());
     }
 
     public View read(At at) {
@@ -419,8 +424,11 @@ public final class Table {
         if (at.isNewest()) {
             return work.apply(head);
         }
-        long version =
-                at.version() != null ? at.version() : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
+        long version = at.tag() != null
+                ? head.taggedVersion(at.tag())
+                : at.version() != null
+                        ? at.version()
+                        : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
         return table.at(head, version, state -> {
             table.versions().requireRetained(head, state);
             return work.apply(state);

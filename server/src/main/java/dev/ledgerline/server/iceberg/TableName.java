@@ -26,12 +26,15 @@ record TableName(String table, At at) {
             return new TableName(name, At.newest());
         }
         String when = name.substring(mark + 1);
+        if (At.isTag(when)) {
+            return new TableName(name.substring(0, mark), At.tag(when));
+        }
         try {
             At at = when.matches("\\d{1,18}") ? At.version(Long.parseLong(when)) : At.timestamp(Instant.parse(when));
             return new TableName(name.substring(0, mark), at);
         } catch (DateTimeParseException e) {
             throw LedgerlineException.badRequest(
-                    "After the @ in '" + name + "' comes a version, or a time such as 2026-12-01T08:00:00Z.");
+                    "After the @ in '" + name + "' comes a version, a tag, or a time such as 2026-12-01T08:00:00Z.");
         }
     }
 }

@@ -36,19 +36,21 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
             @Nullable String where,
             @Nullable Long version,
             @Nullable Instant timestamp,
+            @Nullable String tag,
             @Nullable Integer filesPerSplit) {}
 
     record ExplainRequest(
             @Nullable String where,
             @Nullable Long version,
-            @Nullable Instant timestamp) {}
+            @Nullable Instant timestamp,
+            @Nullable String tag) {}
 
     List<Route> routes() {
         String files = "/v1/tables/{table}/files";
         return List.of(
                 Route.of(
                         "plan",
-                        "GET " + files + "?where&version&timestamp&stats&statsColumns&from&to",
+                        "GET " + files + "?where&version&timestamp&tag&stats&statsColumns&from&to",
                         Role.READ,
                         this::get),
                 Route.of("planByPost", "POST " + files, Role.READ, this::post),
@@ -106,7 +108,7 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
     private void split(Exchange exchange) {
         exchange.runWithJson(lanes.heavy(), SplitRequest.class, request -> {
             int size = Objects.requireNonNullElse(request.filesPerSplit(), DEFAULT_FILES_PER_SPLIT);
-            At at = new At(request.version(), request.timestamp());
+            At at = new At(request.version(), request.timestamp(), request.tag());
             Table table = tables.open(exchange);
             ListingReply.send(
                     exchange,
@@ -136,7 +138,7 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
     private void explain(Exchange exchange) {
         exchange.runWithJson(lanes.heavy(), ExplainRequest.class, request -> {
             Table table = tables.open(exchange);
-            Object explanation = table.reading(new At(request.version(), request.timestamp()), view -> {
+            Object explanation = table.reading(new At(request.version(), request.timestamp(), request.tag()), view -> {
                 exchange.setHeader("Ledgerline-Version", view.version());
                 try (HeldCondition where = planner().parse(request.where(), view.definition())) {
                     return planner()

@@ -23,7 +23,8 @@ record TableRoutes(Tables tables, Admission lanes) {
         return List.of(
                 Route.of("listTables", "GET /v1/tables?name", Role.READ, this::list)
                         .forAnyTable(),
-                Route.of("describeTable", "GET /v1/tables/{table}?version&timestamp", Role.READ, this::describe),
+                Route.of("describeTable", "GET /v1/tables/{table}?version&timestamp&tag", Role.READ, this::describe),
+                Route.of("listTags", "GET /v1/tables/{table}/tags", Role.READ, this::tags),
                 Route.of("keyProgress", "GET /v1/tables/{table}/keys", Role.READ, this::keyProgress),
                 Route.of("describeIndexes", "GET /v1/tables/{table}/indexes", Role.READ, this::indexes),
                 Route.of("createTable", "PUT /v1/tables/{table}", Role.ADMIN, this::create),
@@ -50,6 +51,13 @@ record TableRoutes(Tables tables, Admission lanes) {
         exchange.runIn(
                 lanes.reads(),
                 () -> exchange.sendJson(200, tables.open(exchange).describe(at)));
+    }
+
+    private void tags(Exchange exchange) {
+        exchange.runIn(
+                lanes.reads(),
+                () -> exchange.sendJson(
+                        200, Map.of("tags", tables.open(exchange).tags())));
     }
 
     private void keyProgress(Exchange exchange) {

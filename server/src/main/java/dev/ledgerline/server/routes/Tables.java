@@ -89,7 +89,9 @@ public record Tables(Ledger ledger, Resources resources) {
 
     static At at(Exchange exchange) {
         return new At(
-                exchange.query().optionalNumber("version"), exchange.query().optionalTime("timestamp"));
+                exchange.query().optionalNumber("version"),
+                exchange.query().optionalTime("timestamp"),
+                exchange.query().optionalText("tag"));
     }
 
     static void sendVersion(Exchange exchange, int status, long version) {

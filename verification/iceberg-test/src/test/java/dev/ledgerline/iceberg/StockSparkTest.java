@@ -170,7 +170,8 @@ class StockSparkTest extends StockSpark {
                                         DataType.Primitive.DOUBLE,
                                         "fee",
                                         DataType.parse("decimal(30,2)")),
-                                Map.of("box", List.of(Field.of("inner", DataType.Primitive.LONG))))));
+                                Map.of("box", List.of(Field.of("inner", DataType.Primitive.LONG)))),
+                        null));
         append(
                 "changed",
                 parquet("SELECT true ok, 3 id, 5000000000 whole, 'new' region, named_struct('inner', 1) box"));
