@@ -25,6 +25,9 @@ Actions name columns, so after a swap a late commit would give each column the o
 | State a revision, and conflict | Every append in flight would fail |
 | State the version, and read the actions by its columns | Chosen. Runs go by key, so they then fit any later schema. The state keeps the version of the last change, so the usual case looks nothing up |
 
+At first a commit that stated no version was simply read by the newest columns. But a program that knows nothing of physical names would then
+be read wrongly once a name is reused, and no reader can tell. Such adds are now refused.
+
 Work that has read rows conflicts instead, since its condition and assignments are names too.
 
 ## Decimals past 18 digits

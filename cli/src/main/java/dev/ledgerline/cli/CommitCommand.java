@@ -34,6 +34,12 @@ final class CommitCommand extends TableCommand {
             description = "The version that these actions were worked out from.")
     private @Nullable Long readVersion;
 
+    @Option(
+            names = "--schema-version",
+            paramLabel = "N",
+            description = "The version by whose columns the actions and their files were written.")
+    private @Nullable Long schemaVersion;
+
     @Option(names = "--where", paramLabel = "SQL", description = "The rows that were read at --read-version.")
     private @Nullable String where;
 
@@ -63,6 +69,7 @@ final class CommitCommand extends TableCommand {
         CommitOptions options =
                 write.options().withWhere(where).withSerializable(serializable).withOperation(operation);
         options = version == null ? options : options.withVersion(version);
+        options = schemaVersion == null ? options : options.withSchemaVersion(schemaVersion);
         return readVersion == null ? options : options.withReadVersion(readVersion);
     }
 }

@@ -51,7 +51,14 @@ public final class MergeClient {
 
     /** Hands in a task's result. The first whole one counts, however many are sent. */
     public void putResult(int task, Actions actions) {
-        routes.transport().send(actions.attachTo(routes.write("PUT", route + "/tasks/" + task + "/result")));
+        putResult(task, actions, null);
+    }
+
+    /** The same for actions and files that were written by the columns of that version. */
+    public void putResult(int task, Actions actions, @Nullable Long schemaVersion) {
+        routes.transport()
+                .send(actions.attachTo(routes.write("PUT", route + "/tasks/" + task + "/result")
+                        .query("schemaVersion", schemaVersion)));
     }
 
     void renewLease(int task) {

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Keeps the names and ids under which data files hold a table's columns apart. */
 final class StoredNames {
@@ -74,6 +76,29 @@ final class StoredNames {
             separated.add(stored);
         }
         return List.copyOf(separated);
+    }
+
+    static Stream<String> misleading(TableDefinition table) {
+        ColumnHistory history = table.history();
+        Stream<String> reused = table.leaves().stream()
+                .filter(leaf -> leaf.ordinal()
+                        != history.formerNames().getOrDefault(leaf.name().toLowerCase(Locale.ROOT), leaf.ordinal()))
+                .map(Leaf::name);
+        if (table.cameWithMapping()) {
+            return reused;
+        }
+        Set<String> stored = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        table.schema().forEach(column -> stored.add(column.physicalName()));
+        history.droppedFrom(ColumnHistory.TOP).forEach(column -> stored.add(column.physicalName()));
+        Stream<Field> unchecked = table.nodes().stream()
+                .flatMap(column ->
+                        column.all().skip(stored.contains(column.field().name()) ? 0 : 1))
+                .map(FieldNode::field);
+        return Stream.concat(
+                reused,
+                unchecked
+                        .filter(field -> !field.name().equalsIgnoreCase(field.physicalName()))
+                        .map(Field::name));
     }
 
     static void requireDistinct(List<Field> columns) {

@@ -181,6 +181,14 @@ public record TableDefinition(
         return keyCount() + revision();
     }
 
+    /**
+     * A field that a writer would silently get wrong if it took names in actions or files at face value, since another
+     * has had its name, or it is nested and stored under another. Computed on each call.
+     */
+    public Optional<String> misleadingName() {
+        return revision() == 0 ? Optional.empty() : StoredNames.misleading(this).findFirst();
+    }
+
     /** Whether it had physical names from elsewhere, so that its files may hold dropped columns under any name. */
     public boolean cameWithMapping() {
         return revision() > 0

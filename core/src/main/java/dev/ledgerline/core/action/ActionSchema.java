@@ -3,6 +3,7 @@ package dev.ledgerline.core.action;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldNode;
@@ -42,9 +43,19 @@ public final class ActionSchema {
     /** The dotted paths of the leaves whose null counts are left out. */
     final Set<String> doubtfulNullCounts;
 
+    private final @Nullable String misleadingName;
+    private final List<Integer> mayBeNarrow;
+    private final ActionSchema unstated;
     private int retainedBytes;
 
     private ActionSchema(TableDefinition table, Dialect dialect) {
+        this(table, dialect, List.of());
+    }
+
+    /** @param mayBeNarrow the ids of the fields whose earlier types the writer may have used */
+    private ActionSchema(TableDefinition table, Dialect dialect, List<Integer> mayBeNarrow) {
+        this.mayBeNarrow = mayBeNarrow;
+        this.misleadingName = table.misleadingName().orElse(null);
         this.dialect = dialect;
         this.root = table.root();
         doubtfulNullCounts = dialect.isFromDelta() ? DeltaNullCounts.doubtful(table) : Set.of();
@@ -57,6 +68,25 @@ public final class ActionSchema {
             streams.add(StreamId.partition(partitionColumns.size() - 1, codec.kind()));
         }
         partitions = new Group(partitionColumns);
+        List<Integer> widened = table.history().widenedIds();
+        boolean isUnstated = mayBeNarrow.equals(widened);
+        unstated = isUnstated ? this : new ActionSchema(table, dialect, widened);
+        retainedBytes *= isUnstated ? 1 : 2;
+    }
+
+    /** For a writer that does not say which of the table's schemas it used. */
+    public ActionSchema forUnstatedVersion() {
+        return unstated;
+    }
+
+    /** Refuses the adds of such a writer if a name could then stand for the wrong column. */
+    public void requirePlainNames() {
+        if (misleadingName != null) {
+            throw LedgerlineException.badRequest(
+                    ("Since this table's columns were changed, '%s' may mean another column, or lie under another name in data files."
+                                    + " Nothing was written. Write files with the physical names in the table's schema, and state that schema's version as schemaVersion (--schema-version).")
+                            .formatted(misleadingName));
+        }
     }
 
     public static ActionSchema of(TableDefinition table) {
@@ -94,6 +124,9 @@ public final class ActionSchema {
                 continue;
             }
             ValueCodec codec = field.type().isScalar() ? ValueCodec.of(field.type()) : null;
+            if (field.type() == DataType.Primitive.DOUBLE && mayBeNarrow.contains(node.id())) {
+                codec = new FloatingCodec(false, true);
+            }
             members.add(new Column(this, field, prefix, members.size(), codec, null, streams.size()));
             streams.add(StreamId.nullCount(node.statisticsKey()));
             if (codec != null) {

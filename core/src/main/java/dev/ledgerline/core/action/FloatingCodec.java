@@ -15,16 +15,28 @@ final class FloatingCodec extends ValueCodec {
     private static final String FORM = "Write a number, \"NaN\", \"Infinity\" or \"-Infinity\".";
 
     private final boolean single;
+    private final boolean mayBeSingle;
 
     FloatingCodec(boolean single) {
+        this(single, false);
+    }
+
+    /** @param mayBeSingle whether a double's bound may have been printed as a float, so that it must cover both */
+    FloatingCodec(boolean single, boolean mayBeSingle) {
         super(Kind.DOUBLE);
+        this.mayBeSingle = mayBeSingle;
         this.single = single;
     }
 
     @Override
     void parse(Token text, Rounding rounding, Vector into, int row) {
         boolean endsInDigit = text.length() > 0 && Character.isDigit(text.chars[text.end - 1]);
-        ((DoubleVector) into).set(row, endsInDigit ? number(text) : word(text));
+        double value = endsInDigit ? number(text, single) : word(text);
+        double narrow = mayBeSingle && endsInDigit ? number(text, true) : Double.NaN;
+        if (Double.isFinite(narrow)) {
+            value = rounding == Rounding.DOWN ? Math.min(value, narrow) : Math.max(value, narrow);
+        }
+        ((DoubleVector) into).set(row, value);
     }
 
     @Override
@@ -37,7 +49,7 @@ final class FloatingCodec extends ValueCodec {
         }
     }
 
-    private double number(Token text) {
+    private static double number(Token text, boolean single) {
         try {
             return single
                     ? NumberInput.parseFloat(text.chars, text.start, text.length(), true)

@@ -8,6 +8,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
@@ -364,6 +365,13 @@ public final class Committer {
             }
             if (read != null) {
                 ReadCheck.requireSameColumns(draft, read);
+            }
+            if (schema == null
+                    && draft.definition().revision() > 0
+                    && !change.adds().isEmpty()
+                    && request.stock() == null
+                    && request.merge() == null) {
+                ActionSchema.of(draft.definition()).requirePlainNames();
             }
         }
 

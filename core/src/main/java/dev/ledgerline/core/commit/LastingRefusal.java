@@ -62,7 +62,8 @@ final class LastingRefusal {
                 options.refuseRemoved()));
         return KeySearch.hash(
                 "refused:" + new String(meaning, StandardCharsets.UTF_8) + Objects.toString(options.besideMerges(), "")
-                        + (options.sender().onlyAppends() ? " append" : ""));
+                        + (options.sender().onlyAppends() ? " append" : "")
+                        + (options.schemaVersion() == null ? "" : " stated"));
     }
 
     /** Null unless the request has been refused by {@code state}. */

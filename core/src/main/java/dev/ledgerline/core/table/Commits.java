@@ -74,8 +74,11 @@ final class Commits {
     /** A repeat needs only the digest in the handle, and cleanup may have deleted its runs. */
     CommitResult commitHandle(byte[] handle, CommitOptions options) {
         Change change;
+        long checkedVersion;
         try {
-            change = Handles.accept(storage, table.current(), handle);
+            TableState checked = table.current();
+            checkedVersion = checked.version();
+            change = Handles.accept(storage, checked, handle);
         } catch (LedgerlineException e) {
             TableState head = table.current();
             Receipt earlier = repeats.find(head, options);
@@ -85,7 +88,8 @@ final class Commits {
             return CommitRequest.of(head.id(), Change.fromBytes(handle), options, storage.platform())
                     .resultFrom(earlier);
         }
-        return commit(change, options);
+        // Runs know columns by their keys, which mean the same in every schema.
+        return commit(change, options.schemaVersion() == null ? options.withSchemaVersion(checkedVersion) : options);
     }
 
     CommitResult commit(Change change, CommitOptions options) {
@@ -152,7 +156,11 @@ final class Commits {
         return Pending.begin(() -> {
                     CommitRequest request = CommitRequest.of(
                             known.id(),
-                            read(known, ActionSchema.of(known.definition()), lines, length),
+                            read(
+                                    known,
+                                    Repeats.asStated(ActionSchema.of(known.definition()), options.schemaVersion()),
+                                    lines,
+                                    length),
                             options,
                             storage.platform());
                     return send(known, request.readBySchema(known.definition().schemaId()));

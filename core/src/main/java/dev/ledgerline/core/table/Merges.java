@@ -5,6 +5,7 @@ import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.cluster.AgeCheck;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
@@ -191,15 +192,34 @@ public final class Merges {
 
     /** A result's runs carry the merge's own slot, and cleanup spares them for as long as the merge is open. */
     public ChangeBuilder newResult(String id) {
+        return newResult(id, null);
+    }
+
+    /** The same for actions that were written by the columns of that version. */
+    public ChangeBuilder newResult(String id, @Nullable Long schemaVersion) {
         RunId merge = parse(id);
         TableState head = requireKnown(merge);
-        head.merge(merge).ifPresent(open -> ReadCheck.requireSameColumns(head, open.readVersion()));
-        return new ChangeBuilder(head.definition(), storage.runs(), merge.bornSlot(), storage.resources());
+        head.merge(merge)
+                .ifPresent(open -> ReadCheck.requireSameColumns(
+                        head, Math.min(open.readVersion(), Objects.requireNonNullElse(schemaVersion, Long.MAX_VALUE))));
+        ActionSchema schema = Repeats.asStated(ActionSchema.of(head.definition()), schemaVersion);
+        return new ChangeBuilder(schema, storage.runs(), merge.bornSlot(), storage.resources());
     }
 
     /** Hands in a task's result. It is dropped if the task has one already, as it has once the merge is committed. */
     public void putResult(String id, int task, Change result) {
-        prepareResult(id, task, head -> result).run();
+        putResult(id, task, result, null);
+    }
+
+    /** The same with the version that {@link #newResult} was given. */
+    public void putResult(String id, int task, Change result, @Nullable Long schemaVersion) {
+        prepareResult(id, task, head -> {
+                    if (schemaVersion == null && !result.adds().isEmpty()) {
+                        ActionSchema.of(head.definition()).requirePlainNames();
+                    }
+                    return result;
+                })
+                .run();
     }
 
     /**

@@ -62,7 +62,12 @@ final class Repeats {
             columns = definitionAt(head, earlier.version());
         }
         columns = Objects.requireNonNullElse(columns, head.definition());
-        return earlier == null ? ActionSchema.of(columns) : ActionSchema.ofRepeat(columns);
+        return asStated(
+                earlier == null ? ActionSchema.of(columns) : ActionSchema.ofRepeat(columns), options.schemaVersion());
+    }
+
+    static ActionSchema asStated(ActionSchema schema, @Nullable Long schemaVersion) {
+        return schemaVersion == null ? schema.forUnstatedVersion() : schema;
     }
 
     static boolean statesOtherColumns(TableState state, CommitOptions options) {

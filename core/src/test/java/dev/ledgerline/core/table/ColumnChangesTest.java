@@ -18,6 +18,7 @@ import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.table.Model.Edit;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,27 @@ class ColumnChangesTest {
 
         assertThat(plan("b = 6")).containsExactly("g");
         assertThat(plan("a = 6 AND kg > 0.1")).containsExactlyInAnyOrder("f", "g");
+    }
+
+    @Test
+    void aWriterThatStatesNoColumnsIsRefusedOnceANameIsReused() {
+        alter(SWAP);
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("k");
+        String merge = two.table().merges().open(MergeRequest.of("a = 5", 1)).id();
+
+        assertThatThrownBy(() -> commit(add("f", "a", "5"), keyed)).hasMessageContaining("schemaVersion");
+        assertThatThrownBy(() -> two.handIn(merge, 0, Edit.add("f", 1))).hasMessageContaining("schemaVersion");
+        assertThat(commit(add("f", "a", "5"), keyed.withSchemaVersion(1))).isEqualTo(2);
+    }
+
+    @Test
+    void theBoundsOfAWriterThatMayStillWriteFloatsCoverBothTypes() {
+        alter(ColumnChanges.widening("kg", Primitive.DOUBLE));
+        commit(add("either", "kg", "0.1"), CommitOptions.NONE);
+        commit(add("double", "kg", "0.1"), CommitOptions.NONE.withSchemaVersion(1));
+
+        assertThat(plan("kg > 0.1")).containsExactly("either");
+        assertThat(plan("kg = 0.1")).hasSize(2);
     }
 
     @Test

@@ -46,7 +46,7 @@ public final class StatisticsRepair {
                         .withOperation(isFollowing ? DeltaImport.OPERATION : "mend statistics")
                         .withAuthor(isFollowing ? last.author() : null)
                         .withVersion(view.version() + 1);
-                return new Result(table.commit(change, options), change.addCount());
+                return new Result(table.commit(change, options.withSchemaVersion(view.version())), change.addCount());
             });
         }
     }

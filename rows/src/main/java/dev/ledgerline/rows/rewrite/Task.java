@@ -227,6 +227,6 @@ public final class Task {
         staging.put(
                 Counts.noteOf(number),
                 Json.toBytes(new Counts(removed.size(), matchedRows, deletedRows, insertedRows)));
-        merge.putResult(number, Actions.of(added, removed));
+        merge.putResult(number, Actions.of(added, removed), readVersion);
     }
 }

@@ -33,7 +33,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 Route.of("abandonMerge", "DELETE " + MERGE, Role.WRITE, this::abandon),
                 Route.of("commitMerge", "POST " + MERGE + "/commit?storedAfter", Role.WRITE, this::commit),
                 Route.of("readTask", "GET " + TASK + "?stats&statsColumns", Role.READ, this::readTask),
-                Route.of("putResult", "PUT " + TASK + "/result", Role.WRITE, this::putResult),
+                Route.of("putResult", "PUT " + TASK + "/result?schemaVersion", Role.WRITE, this::putResult),
                 Route.of("renewLease", "POST " + TASK + "/lease", Role.WRITE, this::renewLease),
                 Route.of("lease", "POST /v1/leases", Role.WRITE, this::lease));
     }
@@ -104,6 +104,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
 
     private void putResult(Exchange exchange) {
         int number = task(exchange);
+        Long schemaVersion = exchange.query().optionalNumber("schemaVersion");
         receiver.receive(
                 exchange,
                 lanes.tasks(),
@@ -115,9 +116,9 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                         exchange.sendJson(200, Map.of("task", number));
                     });
                 },
-                table -> table.merges().newResult(id(exchange)),
+                table -> table.merges().newResult(id(exchange), schemaVersion),
                 (table, change) -> {
-                    table.merges().putResult(id(exchange), number, change);
+                    table.merges().putResult(id(exchange), number, change, schemaVersion);
                     exchange.sendJson(200, Map.of("task", number));
                 },
                 null);
