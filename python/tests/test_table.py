@@ -282,7 +282,9 @@ class TableTest(rig.Cluster):
         self.assertEqual(table.tags(), {"before": 1})
         self.assertEqual(table.scan(version=1).to_table().to_pylist(), [{"a": 1, "b": 0.5, "note": "old"}])
         self.command("verify", table.name, "--data")
-        self.register(table, pa.table({"c": [1.0]}), {"path": "misnamed.parquet"})
+        file = self.location(table) / "misnamed.parquet"
+        pq.write_table(pa.table({"c": [1.0]}), file)
+        self.http("POST", "changed/commits?schemaVersion=2", {"add": {"path": file.name, "size": file.stat().st_size}})
         self.assertRaisesRegex(ledgerline.BadRequestError, "hold as 'b'", table.scan().to_table)
 
     def test_imported_files_and_added_columns_go_by_physical_names(self) -> None:
