@@ -4,7 +4,6 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.LedgerlineException;
@@ -14,7 +13,6 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionSchema;
-import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
@@ -37,6 +35,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.TableResolver.Served;
 import dev.ledgerline.core.vacuum.Vacuum;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,7 +45,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +63,7 @@ public final class Table {
     private final TablePin pin;
     private final TableFinder finder;
     private final NameChanges names;
-    private volatile @Nullable Served served;
-
-    /** The log that the name stood for when this handle last looked, as this handle sees it. */
-    private record Served(OpenTable shared, TableLog table, Commits commits, CommitHistory history) {}
+    private final TableResolver resolver;
 
     /** @param found null if the name is yet to be looked up */
     Table(String name, @Nullable String id, @Nullable OpenTable found, TableFinder finder, NameChanges names) {
@@ -76,7 +71,7 @@ public final class Table {
         this.pin = new TablePin(name, id);
         this.finder = finder;
         this.names = names;
-        this.served = found == null ? null : serve(found);
+        this.resolver = new TableResolver(name, pin, found, finder);
     }
 
     /** Makes this the handle of one keyed request, whose write is refused once it is older than keys are kept. */
@@ -103,20 +98,20 @@ public final class Table {
     /** Tells this table from others of the same name. Reads the log only if no call has been answered yet. */
     public String id() {
         String id = pin.id();
-        return id == null ? serving(on -> on.table.current().id()) : id;
+        return id == null ? resolver.serving(on -> on.table().current().id()) : id;
     }
 
     /** Where its data files lie. */
     public Store folder() {
-        return resolved().table.dataFiles();
+        return resolver.resolved().table().dataFiles();
     }
 
     public TableInfo describe(At at) {
-        return atVersion(at, Table::infoOf);
+        return resolver.atVersion(at, Table::infoOf);
     }
 
     public MarkedVersion describeWithMarks(At at) {
-        return atVersion(
+        return resolver.atVersion(
                 at,
                 (table, head, state) -> new MarkedVersion(
                         infoOf(table, head, state),
@@ -145,25 +140,26 @@ public final class Table {
 
     /** Counts the files here, and has the rest from the sequencer if that answers. */
     public KeyProgress keyProgress() {
-        return withHead((on, head) -> {
-            Router router = on.shared.router();
+        return resolver.withHead((on, head) -> {
+            Router router = on.shared().router();
             Request question = new Request.TellKeyProgress();
-            Request.Answer answer = on.table.head().leads(head) ? router.ask(question) : router.tryAsk(head, question);
-            return new KeylessRows(on.table.storage()).progress(head, answer == null ? null : answer.progress());
+            Request.Answer answer =
+                    on.table().head().leads(head) ? router.ask(question) : router.tryAsk(head, question);
+            return new KeylessRows(on.table().storage()).progress(head, answer == null ? null : answer.progress());
         });
     }
 
     /** From the sequencer if that answers, since it keeps count. */
     public UpkeepStatus upkeep() {
-        return withHead((on, head) -> {
+        return resolver.withHead((on, head) -> {
             Request.Answer answer =
-                    on.table.head().leads(head) ? null : on.shared.router().tryAsk(head, new Request.TellUpkeep());
-            return answer == null ? on.shared.packer().status() : Objects.requireNonNull(answer.upkeep());
+                    on.table().head().leads(head) ? null : on.shared().router().tryAsk(head, new Request.TellUpkeep());
+            return answer == null ? on.shared().packer().status() : Objects.requireNonNull(answer.upkeep());
         });
     }
 
     public Map<String, Long> tags() {
-        return withHead((on, head) -> head.upkeep().tags());
+        return resolver.withHead((on, head) -> head.upkeep().tags());
     }
 
     public View read(At at) {
@@ -172,7 +168,7 @@ public final class Table {
 
     /** Runs {@code work} on a version, and again on the same files in other runs if it meets a damaged object. */
     public <T> T reading(At at, Function<View, T> work) {
-        return atVersion(at, (table, head, state) -> work.apply(View.of(state, table.storage())));
+        return resolver.atVersion(at, (table, head, state) -> work.apply(View.of(state, table.storage())));
     }
 
     /**
@@ -180,20 +176,24 @@ public final class Table {
      * {@code work} runs again, so nothing that it has seen may reach a client before this returns.
      */
     public <T> T readingAhead(At at, Function<View, T> work) {
-        return serving(on -> {
-            Recovery recovery = on.shared.recovery();
+        return resolver.serving(on -> {
+            Recovery recovery = on.shared().recovery();
             recovery.checkOnce();
-            return recovery.around(() -> on.table.ahead(
-                    head -> atVersion(on.table, head, at, state -> work.apply(View.of(state, on.table.storage())))));
+            return recovery.around(() -> on.table()
+                    .ahead(head -> TableResolver.atVersion(
+                            on.table(),
+                            head,
+                            at,
+                            state -> work.apply(View.of(state, on.table().storage())))));
         });
     }
 
     /** Reports damage that was met too late to try again, so that the next read avoids it. */
     public void recoverFrom(CorruptException damage) {
         RunId id = RunId.ofObject(damage.objectName());
-        Served on = served;
+        Served on = resolver.last();
         if (id != null && on != null) {
-            on.shared.recovery().avoid(id, damage);
+            on.shared().recovery().avoid(id, damage);
         }
     }
 
@@ -203,34 +203,35 @@ public final class Table {
 
     /** For a commit with these options. A repeat is read by the columns that its first copy was read by. */
     public ChangeBuilder newChange(CommitOptions options) {
-        return serving(on -> on.commits.newChange(on.table.current(), options));
+        return resolver.serving(on -> on.commits().newChange(on.table().current(), options));
     }
 
     /** For an import, which reads actions by the columns that the table is about to have. */
     public ChangeBuilder newChange(ActionSchema schema) {
-        return serving(on -> new ChangeBuilder(
+        return resolver.serving(on -> new ChangeBuilder(
                 schema,
-                on.table.storage().runs(),
-                on.table.current().slot(),
-                on.table.storage().resources()));
+                on.table().storage().runs(),
+                on.table().current().slot(),
+                on.table().storage().resources()));
     }
 
     /** For an import, whose actions are checked and sorted already: a run of a change. */
     public RunWriter newRun() {
-        return serving(on -> on.table
+        return resolver.serving(on -> on.table()
                 .storage()
                 .runs()
-                .writer(on.table.current().slot(), ChangeBuilder.INLINE_LIMIT_BYTES, Use.COMMIT));
+                .writer(on.table().current().slot(), ChangeBuilder.INLINE_LIMIT_BYTES, Use.COMMIT));
     }
 
     /** Like {@link #accept} and {@link #commitForResult}, but knows a repeat whose runs are gone. */
     public CommitResult commitHandle(byte[] handle, CommitOptions options) {
-        return serving(on -> on.commits.commitHandle(handle, options));
+        return resolver.serving(on -> on.commits().commitHandle(handle, options));
     }
 
     /** Checks the handle of runs that a client wrote to the store itself. */
     public Change accept(byte[] handle) {
-        return serving(on -> Handles.accept(on.table.storage(), on.table.current(), handle));
+        return resolver.serving(
+                on -> Handles.accept(on.table().storage(), on.table().current(), handle));
     }
 
     /** Commits what {@link #newChange} or {@link #accept} gave, and returns its version once that is durable. */
@@ -240,12 +241,12 @@ public final class Table {
 
     /** Like {@link #commit}, and tells whether it was skipped for its epoch. */
     public CommitResult commitForResult(Change change, CommitOptions options) {
-        return serving(on -> on.commits.commit(change, options));
+        return resolver.serving(on -> on.commits().commit(change, options));
     }
 
     /** Commits the files of one of Iceberg's writers, by the rules of {@link StockAppend}. The options have a key. */
     public CommitResult appendStock(Supplier<Change> files, CommitOptions options, StockAppend append) {
-        return serving(on -> on.commits.appendStock(files, options, append));
+        return resolver.serving(on -> on.commits().appendStock(files, options, append));
     }
 
     /** Commits a few JSON Lines, mostly without asking the store for the newest state first. */
@@ -255,13 +256,13 @@ public final class Table {
 
     /** Like {@link #commitLines}, but leaves the wait for the log to the caller, which keeps {@code lines} until it has finished. */
     public Pending<CommitResult> beginCommit(byte[] lines, int length, CommitOptions options) {
-        return serving(on -> on.commits.commitLines(lines, length, options))
+        return resolver.serving(on -> on.commits().commitLines(lines, length, options))
                 .retrying(TableEndedException.class, ended -> beginCommit(lines, length, options));
     }
 
     /** Like {@link #commit}, for an import: removing a path that is not live just leaves a removal record. */
     public long adopt(Change change, CommitOptions options) {
-        return serving(on -> on.commits.adopt(change, options));
+        return resolver.serving(on -> on.commits().adopt(change, options));
     }
 
     public long alter(TableChange change) {
@@ -269,13 +270,13 @@ public final class Table {
     }
 
     public long alter(TableChange change, CommitOptions options) {
-        return serving(
-                on -> Ballast.forAlter(on.shared.root()).releasingOnFailure(() -> on.commits.alter(change, options)));
+        return resolver.serving(on -> Ballast.forAlter(on.shared().root())
+                .releasingOnFailure(() -> on.commits().alter(change, options)));
     }
 
     /** Commits a new version with exactly the files and epochs of {@code version}. The definition stays as it is. */
     public long restore(long version, CommitOptions options) {
-        return withHead((on, head) -> on.commits.restore(head, version, options));
+        return resolver.withHead((on, head) -> on.commits().restore(head, version, options));
     }
 
     /**
@@ -310,17 +311,17 @@ public final class Table {
      * Writes a checkpoint of the newest version and returns that version. A full one shares no object with any other.
      */
     public long checkpoint(boolean full) {
-        return resolved().shared.router().send(new Request.Checkpoint(full));
+        return resolver.resolved().shared().router().send(new Request.Checkpoint(full));
     }
 
     /** The indexed columns of the newest version, with their progress. */
     public IndexReport indexes() {
-        return serving(on -> on.shared.indexes(on.table.current()));
+        return resolver.serving(on -> on.shared().indexes(on.table().current()));
     }
 
     public CommitView commitAt(long version) {
         return version == 0
-                ? withHead((on, head) -> on.history.creation(head))
+                ? resolver.withHead((on, head) -> on.history().creation(head))
                 : commits(version, version).get(0);
     }
 
@@ -329,7 +330,7 @@ public final class Table {
      * hold.
      */
     public List<CommitView> commits(long first, long last) {
-        return withHead((on, head) -> on.history.commits(head, first, last));
+        return resolver.withHead((on, head) -> on.history().commits(head, first, last));
     }
 
     /** Up to {@code limit} retained versions before {@code beforeVersion}, newest first. */
@@ -337,19 +338,19 @@ public final class Table {
         if (limit < 1 || limit > MAX_HISTORY) {
             throw LedgerlineException.badRequest("The limit must be from 1 to " + MAX_HISTORY + ".");
         }
-        return withHead((on, head) -> on.history.history(head, beforeVersion, limit));
+        return resolver.withHead((on, head) -> on.history().history(head, beforeVersion, limit));
     }
 
     /** Like {@link #history}, for a reader that can do without the versions whose slots the store has lost. */
     public List<CommitInfo> readableHistory(long beforeVersion, int limit) {
-        return withHead((on, head) -> on.history.readable(head, beforeVersion, limit));
+        return resolver.withHead((on, head) -> on.history().readable(head, beforeVersion, limit));
     }
 
     /** The schema's id at the retained version {@code first}, and after each alter up to {@code last}. */
     public NavigableMap<Long, Integer> schemaIds(long first, long last) {
         NavigableMap<Long, Integer> ids = new TreeMap<>();
         ids.put(first, read(At.version(first)).definition().schemaId());
-        ids.putAll(withHead((on, head) -> on.history.schemaIds(head, first, last)));
+        ids.putAll(resolver.withHead((on, head) -> on.history().schemaIds(head, first, last)));
         return ids;
     }
 
@@ -357,145 +358,55 @@ public final class Table {
      * Checks every sum of the newest version, and compares its files with a replay of the log alone. Writes nothing.
      */
     public VerifyReport verify() {
-        return serving(on -> {
-            VerifyReport report = on.shared.verify();
+        return resolver.serving(on -> {
+            VerifyReport report = on.shared().verify();
             // The pass is shared, and reads whatever the log holds by then.
-            if (!on.table.head().isStopped()) {
-                on.table.current();
+            if (!on.table().head().isStopped()) {
+                on.table().current();
             }
             List<String> problems = new ArrayList<>(report.problems());
-            problems.addAll(finder.unnamed().putBack(on.table));
+            problems.addAll(finder.unnamed().putBack(on.table()));
             return new VerifyReport(report.version(), report.files(), report.objects(), problems);
         });
     }
 
     public KeySetBuilder newKeySet(String column) {
-        return withHead((on, head) -> on.shared.keySets().newSet(column, head.definition(), head.slot()));
+        return resolver.withHead((on, head) -> on.shared().keySets().newSet(column, head.definition(), head.slot()));
     }
 
     public KeySets keySets() {
-        return served().shared.keySets();
+        return resolver.served().shared().keySets();
     }
 
     public Merges merges() {
-        Served on = resolvedOnce();
-        return on.shared.merges(on.table);
+        Served on = resolver.resolvedOnce();
+        return on.shared().merges(on.table());
     }
 
     public TablePins pins() {
-        Served on = resolvedOnce();
-        return new TablePins(on.table, on.shared.router());
+        Served on = resolver.resolvedOnce();
+        return new TablePins(on.table(), on.shared().router());
     }
 
     public Vacuum vacuum() {
-        Served on = resolvedOnce();
+        Served on = resolver.resolvedOnce();
         return new Vacuum(
-                on.table,
-                on.table.dataFiles(),
-                Ballast.forFreeing(on.shared.root()),
-                on.shared.router(),
-                on.shared.recovery());
+                on.table(),
+                on.table().dataFiles(),
+                Ballast.forFreeing(on.shared().root()),
+                on.shared().router(),
+                on.shared().recovery());
     }
 
     TableLog log() {
-        return served().table;
+        return resolver.served().table();
     }
 
     Router router() {
-        return served().shared.router();
+        return resolver.served().shared().router();
     }
 
     TableMaintenance maintenance() {
-        return served().shared.maintenance();
-    }
-
-    private interface VersionWork<T> {
-        T apply(TableLog table, TableState head, TableState state);
-    }
-
-    private <T> T atVersion(At at, VersionWork<T> work) {
-        return serving(on -> {
-            on.shared.recovery().checkOnce();
-            return withHead(on, head -> atVersion(on.table, head, at, state -> work.apply(on.table, head, state)));
-        });
-    }
-
-    private static <T> T atVersion(TableLog table, TableState head, At at, Function<TableState, T> work) {
-        if (at.isNewest()) {
-            return work.apply(head);
-        }
-        long version = at.tag() != null
-                ? head.taggedVersion(at.tag())
-                : at.version() != null
-                        ? at.version()
-                        : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
-        return table.at(head, version, state -> {
-            table.versions().requireRetained(head, state);
-            return work.apply(state);
-        });
-    }
-
-    private <T> T withHead(BiFunction<Served, TableState, T> work) {
-        return serving(on -> withHead(on, head -> work.apply(on, head)));
-    }
-
-    private static <T> T withHead(Served on, Function<TableState, T> work) {
-        return on.shared.recovery().around(() -> work.apply(on.table.current()));
-    }
-
-    /** The log of this handle's table, which has just been seen to exist. */
-    private Served resolved() {
-        return serving(on -> {
-            on.table.current();
-            return on;
-        });
-    }
-
-    /** The same for work that reads the log itself. */
-    private Served resolvedOnce() {
-        Served on = served();
-        TableState known = on.table.head().peek();
-        return known.exists() && known.id().equals(pin.id()) ? on : resolved();
-    }
-
-    /** Starts again if the log has ended. The pin then keeps a call that was meant for its table from the next. */
-    private <T> T serving(Function<Served, T> work) {
-        while (true) {
-            Served on = served();
-            try {
-                return work.apply(on);
-            } catch (LedgerlineException e) {
-                // The folder of a table that has ended may be removed at any moment, with its seal.
-                boolean mayHaveEnded = e instanceof TableEndedException || e.code() == ErrorCode.CORRUPT;
-                if (!mayHaveEnded) {
-                    throw e;
-                } else if (on.table.binding().isInForce()) {
-                    requireMeant(on.table.binding().record());
-                    throw e;
-                }
-            }
-        }
-    }
-
-    /** The damage of a table is no answer to a call that is meant for an earlier one. */
-    private void requireMeant(@Nullable CatalogRecord record) {
-        if (record != null && record.tableId() != null && !record.isInPlace()) {
-            pin.check(record.tableId());
-        }
-    }
-
-    private Served served() {
-        Served on = served;
-        if (on == null || on.table.binding().hasEnded()) {
-            on = serve(finder.require(name));
-            served = on;
-        }
-        finder.noteUse(on.shared);
-        return on;
-    }
-
-    private Served serve(OpenTable shared) {
-        TableLog table = shared.log().pinned(pin);
-        return new Served(shared, table, shared.commits(table), new CommitHistory(table));
+        return resolver.served().shared().maintenance();
     }
 }
