@@ -25,3 +25,16 @@ In the simulation about half of the vacuums forget everything at once, and a thi
 
 Lasting claims cannot be forgotten: a delete of theirs may still land, so no look helps. They grow with crashed vacuums and dead writers, not with age.
 A dropped tombstone stays in the store until cleanup's floor has passed it, which takes the retention period.
+
+## An old table beside a young one
+
+2M hashed files in a directory in memory. `bench age` added 1M slots, a third of a week's, and 12M vacuumed paths; a year's leave the same state. Writers stated a position. The machine was busy, in pairs 2 and 3 very much so.
+
+| Young; old | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Commits, p50 ms | 3.5; 3.5 | 22.7; 12.9 | 5.4; 7.0 | 3.4; 4.1 |
+| One id, p50 ms | 2.6; 2.5 | 14.7; 7.3 | 3.9; 4.5 | 2.5; 2.9 |
+| Small plans, worst p99 ms | 17; 79 | 140; 252 | 25; 169 | 17; 16 |
+| Start to first plan, s | 1.47; 1.46 | 8.0; 2.6 | 2.39; 2.52 | |
+
+The old table's long tails were the benchmark's own: it counted a million objects during the run, and sent its requests late. Pair 4 is without that.
