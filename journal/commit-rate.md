@@ -80,6 +80,20 @@ The profiles show no wait for the store under `Draft.decide`. The sequencer's ow
 bitmaps. `CheckpointPipelineTest` holds that for commits, folds and compactions. It does not cover a sequencer with a cold disk, or
 a run that a worker compacted.
 
+## With format 3 and stored indexes
+
+The rate has since fallen. On 30M hashed files with 40 columns, four cores a coordinator and 600 writers, 20 s after a warm-up of 60 s:
+
+| build | commits a second | mean wait, ms | of which turn | peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| `3bcb2abc` | 1,171; 1,208 | 501; 488 | 225; 272 | 921; 922 |
+| `98b0a758` | 1,181; 1,393 | 500; 424 | 300; 227 | 967; 987 |
+| …with a quarter of the heap young, and regions of 4 MiB | 1,435 | 408 | 197 | 983 |
+
+Profiles on three cores and 1M files gave the collector 29% of the sequencer's samples, the compilers 10 to 19%, the S3 client 10%, and the serial turn only 6%. So the turn seems to wait for a core, not for the store.
+The sequencer allocated 650 KB for each commit of 12 KB, a quarter of it to measure and seal the slot. `98b0a758` removed most of that quarter, loads a saved bitmap before the turn needs it, and hedges a run's upload with one PUT.
+It also has the cache that members share. Together these gained little that stands out from the noise, and the collector's flags were not adopted. Not tried: forwarding commits in batches, and folds or compactions on followers.
+
 ## Left
 
 - The sequencer's cores are the limit. Of its samples, folds and compaction take 30%, look-ups before the turn 18% and the turn 17%.

@@ -37,6 +37,19 @@ The cost still doubles over this range, with the length of a line and the number
 `bench commits` on 120M hashed files with 42M dead rows and three columns, store in memory, four cores, alternately: **1,202 and 1,322 commits a second before, 3,480 and 3,936 after**.
 The later build also had other changes, among them one to the collector's tenuring. Look-ups still take over a quarter of its samples, half of that in runs that are too small or too new for a group, and in candidates' own filters.
 
+## At 600M files
+
+600M hashed files with 210M dead rows and three columns, store in memory, on a machine that ran one other benchmark on other cores. 20 s after a warm-up of 45 s.
+
+| | `3bcb2abc` | `98b0a758` |
+| --- | --- | --- |
+| most commits a second | 518, 476 | 1,390, 1,436, 2,233; 2,369 with a larger young generation |
+| 500 a second from 3,000 writers, p50 | 20 s | 15 s |
+
+The waits suggest that the file was finished only within the measured time of the two slower runs, and later still in the last. I had reckoned with the 4 s of a warm process.
+The first guess was that the writer yields to the commits, which take every core until it is done. Removing that changed nothing: 17 s against 15 at 120M files.
+A profile showed its inner loop still unoptimized, behind the compiler's queue. It now copies with `System.arraycopy` alone, and the file is there after 7 s, in one run on busy cores. That was not timed at 600M.
+
 ## Pages that are not local
 
 A hit needs its page of entries, which a member may have to fetch. Those requests went one after another, so a batch of 450 removes took 450 round trips, and a coordinator with an empty disk one for each path and run.

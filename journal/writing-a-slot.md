@@ -51,6 +51,9 @@ That this is one packet was not shown, and with a session token it is not. A cut
 [The argument](checking-the-log.md#why-a-commit-is-not-one-round-trip) against a check beside the write got stronger: a PUT without a condition cannot fail, so only a later read tells anything.
 The checks for damage did move beside it.
 
+Two more ways were considered, and not built. A part of an upload that was opened ahead fails once a successor has aborted that upload, so its success would be the proof. But nobody can read a part, and
+between listing the parts and aborting, the successor could lose a confirmed one. And a listing that shows both the slot and the marker is not promised to have seen them in that order.
+
 ## Reaching the median
 
 `bench job --files 1M --warm-up 20s --duration 30s`, without merges and large plans, with three coordinators and the load on seven shared cores of a busy machine. One run each, not alternated. Times in ms.
@@ -67,6 +70,9 @@ The checks for damage did move beside it.
 The first guess was that the four checks beside the write explained 107 against the 75 of a PUT and a GET. A model of the waits gave them 3 ms, and spacing slots closer nothing.
 The rest is the order: a commit waits for the slowest of the slots in flight. It gave 101 as built, 92 with a hedge after 30 ms, and 80 to 85 with two copies at once.
 Those cost two thirds more PUTs, so they are sent only where times vary widely, and at most 60 times a second.
+
+A second model found 7 ms more in two places: the marker's read waited for its turn among the reads' own, and the slowest of the four checks often outlasted the write. That read now begins at once, and the checks are hedged.
+One pair of runs of the whole job on 30M files did not confirm the gain: a p50 of 95 ms before and 94 after, the latter on a machine that was short of processors.
 
 ## What the simulation found
 

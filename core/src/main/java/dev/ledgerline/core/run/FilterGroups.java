@@ -35,7 +35,7 @@ public final class FilterGroups {
     /** Bounds a line. */
     private static final int MOST_RUNS = 128;
 
-    private static final int PROBES_PER_COPIED_FILTER = 4;
+    private static final int PROBES_PER_COPIED_FILTER = 2;
     private static final int PROBES_BETWEEN_LOOKS = 1024;
 
     private final Resources resources;
@@ -179,8 +179,7 @@ public final class FilterGroups {
                         MemoryBudget.Use.MAINTENANCE,
                         "interleaving filters",
                         FilterInterleaver.memoryBytesFor(runs.size()))) {
-            group = new FilterInterleaver(runs.stream().map(opener).toList(), file)
-                    .write(resources.cores()::yieldToUrgent);
+            group = new FilterInterleaver(runs.stream().map(opener).toList(), file).write();
             return group;
         } finally {
             if (group == null) {

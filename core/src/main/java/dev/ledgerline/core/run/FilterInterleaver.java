@@ -3,6 +3,7 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.core.disk.CacheFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -79,12 +80,11 @@ final class FilterInterleaver {
     }
 
     /**
-     * Returns null if the local disk has no room.
-     *
-     * @param pause runs between slices of the work
+     * Returns null if the local disk has no room. It does not yield to commits: without the file they may take every
+     * core, and would keep it from ever being finished.
      */
     @Nullable
-    InterleavedFilters write(Runnable pause) {
+    InterleavedFilters write() {
         for (int run = 0; run < runs.size(); run++) {
             unfinished.add(new Cursor(run));
         }
@@ -97,7 +97,6 @@ final class FilterInterleaver {
             if (!append(zone)) {
                 return null;
             }
-            pause.run();
         }
         return new InterleavedFilters(runs.stream().map(Run::ref).toList(), firstPaths, zones, file);
     }
@@ -113,21 +112,33 @@ final class FilterInterleaver {
     }
 
     private boolean append(List<Segment> zone) {
-        zones.add(new InterleavedFilters.Zone(file.size(), runsOfBuckets(zone)));
-        for (int line = 0; line < InterleavedFilters.LINES; line++) {
-            int start = lines.size;
-            for (Segment segment : zone) {
-                segment.filter().writeBucketsFor(line, lines);
-            }
-            lines.writeInt(InterleavedFilters.checksum(lines.bytes, start, lines.size - start, file.size() + start));
-            if (lines.size >= WRITTEN_AT_ONCE_BYTES || line + 1 == InterleavedFilters.LINES) {
-                if (file.append(ByteBuffer.wrap(lines.bytes, 0, lines.size)) < 0) {
-                    return false;
-                }
-                lines.size = 0;
+        InterleavedFilters.Zone next = new InterleavedFilters.Zone(file.size(), runsOfBuckets(zone));
+        zones.add(next);
+        int step = Math.max(1, WRITTEN_AT_ONCE_BYTES / next.lineBytes());
+        for (int from = 0; from < InterleavedFilters.LINES; from += step) {
+            if (!appendLines(zone, from, Math.min(InterleavedFilters.LINES, from + step), next.lineBytes())) {
+                return false;
             }
         }
         return true;
+    }
+
+    private boolean appendLines(List<Segment> zone, int from, int to, int lineBytes) {
+        int length = (to - from) * lineBytes;
+        lines.reserve(length);
+        Arrays.fill(lines.bytes, 0, length, (byte) 0);
+        int filled = 0;
+        for (Segment segment : zone) {
+            segment.filter().scatter(from, to, lines.bytes, filled, lineBytes);
+            filled += segment.filter().bucketsPerFullBucket() * KeyFilter.BUCKET_BYTES;
+        }
+        for (int start = 0; start < length; start += lineBytes) {
+            LittleEndian.putInt(
+                    lines.bytes,
+                    start + filled,
+                    InterleavedFilters.checksum(lines.bytes, start, filled, file.size() + start));
+        }
+        return file.append(ByteBuffer.wrap(lines.bytes, 0, length)) >= 0;
     }
 
     private static short[] runsOfBuckets(List<Segment> zone) {

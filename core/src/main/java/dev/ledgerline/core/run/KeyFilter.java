@@ -88,16 +88,21 @@ final class KeyFilter implements Retained {
         return buckets == FULL_BUCKETS ? 1 : Layout.groups(buckets, FULL_BUCKETS) + 1;
     }
 
-    /** Writes those buckets. Where they are fewer, the others are empty. */
-    void writeBucketsFor(int fullBucket, ByteSink out) {
-        int first = Layout.groups(fullBucket * BUCKET_CHOICES, FULL_BUCKETS);
-        int last = Layout.groups((fullBucket + 1) * BUCKET_CHOICES, FULL_BUCKETS) - 1;
-        int from = bucketOf((long) first << 48, buckets);
-        int count = bucketOf((long) last << 48, buckets) - from + 1;
-        out.write(bytes, start + from * BUCKET_BYTES, count * BUCKET_BYTES);
-        for (int word = count * BUCKET_WORDS; word < bucketsPerFullBucket() * BUCKET_WORDS; word++) {
-            out.writeLong(0);
+    /**
+     * Copies those of each full bucket in {@code [from, to)}, {@code stride} bytes apart. Where they are fewer, it leaves the
+     * rest as it is. A new process needs this before the optimizing compiler gets to it, so the usual case calls nothing else.
+     */
+    void scatter(int from, int to, byte[] into, int offset, int stride) {
+        for (int full = from, at = offset; full < to; full++, at += stride) {
+            int first = buckets == FULL_BUCKETS ? full : bucketOf(lowestHashIn(full), buckets);
+            int last = buckets == FULL_BUCKETS ? full : bucketOf(lowestHashIn(full + 1) - 1, buckets);
+            System.arraycopy(bytes, start + first * BUCKET_BYTES, into, at, (last - first + 1) * BUCKET_BYTES);
         }
+    }
+
+    /** Unsigned, and so 0 again behind the last bucket. */
+    private static long lowestHashIn(int fullBucket) {
+        return (long) Layout.groups(fullBucket * BUCKET_CHOICES, FULL_BUCKETS) << 48;
     }
 
     private int bucket(long hash) {

@@ -105,7 +105,7 @@ class PathSearchTest {
         Arrays.stream(ROWS).forEach(rows -> write(rows, "shared"));
         CacheFile file = fixture.resources.disk().newCacheFile();
         InterleavedFilters filters =
-                new FilterInterleaver(refs.stream().map(runs::open).toList(), file).write(() -> {});
+                new FilterInterleaver(refs.stream().map(runs::open).toList(), file).write();
         file.write(0, ByteBuffer.allocate((int) file.size()));
 
         assertThat(filters.narrow(Row.keysOf(List.of("shared")))).isNull();
