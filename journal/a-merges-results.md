@@ -42,7 +42,7 @@ Small indexes were first ranked with them. But on the distant store, the slowest
 
 | Tried | Result |
 | --- | --- |
-| Tenuring after one collection; kept | Each pause had copied 25 MB of cached objects. The mean went from 10.1 ms to 8.2 to 10.1, in five runs |
+| Tenuring after one collection | Each pause had copied 25 MB of cached objects. The mean went from 10.1 ms to 8.2 to 10.1, in five runs. Under overload the collector then took 16% of the time, perhaps because waiting requests were tenured. Taken out, after the runs at 60M below |
 | Sweeping code less often; kept | The sweeper took 0.4 to 0.7 core-seconds of a merge. Not timed alone |
 | Huge pages: "Tenure early, and ask for huge pages" | 7 to 10% less processor time a plan, request by request in turn. But a load generator with them paused for 269 and 575 ms, probably on touching new ones. Taken out |
 | One optimizing compiler thread instead of three | The merge took 5.7 s against 6.4 at 6M files, but 8.0 against 7.7 at 60M. After 22 s of full load it answered 1,270 plans a second against 2,292 |

@@ -40,7 +40,7 @@ With uniform keys and 50 commits a second, a coordinator answered 4,214 plans a 
 
 - **The seconds after a merge.** At 500 plans a second the p99 is about 5 ms in most seconds, but 270 to 420 ms in the four after a merge of 2M files commits. The wait is for turns, while every plan visits 300 new runs and compaction has half of the cores.
 - **The merge itself** takes 10 s at 60M files, and took 5.4 to 7.4. A task computes for 85 ms, so 300 of them need 8.5 s on the three cores that costly work gets. Of the work on a result, 56% checks it and 44% indexes it. [That cost has since been cut](a-merges-results.md).
-- **Overload.** On one core with a capacity of 1,027 plans a second, three times that left 721 and 625 a second answered in time, and 308 under a profiler. With two pools of threads, as before, it was 556. Requests wait before they reach a lane, and the compiler and collector took half of the core. Four cores were not tried.
+- **Overload.** On one core with a capacity of 1,027 plans a second, three times that left 721 and 625 a second answered in time, and 308 under a profiler. With two pools of threads, as before, it was 556. Requests wait before they reach a lane, and the compiler and collector took half of the core. Four cores were not tried. Later, on two cores and 30M files, 716 of 1,511 a second were in time over ten seconds: 196 in the third second, rising to 1,507 in the last. Why it takes so long was not traced.
 - **The distant store.** With one coordinator and 100 tasks, the slowest queued for 1.2 s. Each holds one of eight places while it waits for the store and the proof, 450 ms on average.
 
 ## Memory
@@ -51,4 +51,4 @@ With an archive for each kind of store the peak was 233.
 ## Places for reads on an object store
 
 A plan keeps its place while it waits for its proof. With 120 clients on the distant store and 2M files, plans queued for 107 ms and waited 43 for the proof, and a coordinator answered 784 a second.
-With twice the places it answered 990, on a machine that had become much busier. Saturated so during a merge, and with all its heap touched, it peaked at 955 MiB. Waiting without a thread would lift the limit, and is not built.
+With twice the places it answered 990, on a machine that had become much busier. Saturated so during a merge, and with all its heap touched, it peaked at 955 MiB. The threads take about 20 MiB, so the launcher now gives such a heap 28 less. Waiting without a thread would lift the limit, and is not built.
