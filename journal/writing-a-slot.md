@@ -72,6 +72,7 @@ The rest is the order: a commit waits for the slowest of the slots in flight. It
 Those cost two thirds more PUTs, so they are sent only where times vary widely, and at most 60 times a second.
 
 A second model found 7 ms more in two places: the marker's read waited for its turn among the reads' own, and the slowest of the four checks often outlasted the write. That read now begins at once, and the checks are hedged.
+In the setting above, one run each gave a p50 of 91 ms before and 85 after, and a mean write of 86 and 79.
 One pair of runs of the whole job on 30M files did not confirm the gain: a p50 of 95 ms before and 94 after, the latter on a machine that was short of processors.
 
 ## What the simulation found
