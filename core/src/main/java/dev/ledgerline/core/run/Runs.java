@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -224,12 +225,20 @@ public final class Runs {
                         out -> ref.visitFooter((offset, length) -> out.accept(0, offset + length)))) {
             return false;
         }
+        // Its own parts first. By then the others have theirs, and can lend the footers.
+        List<Integer> parts = IntStream.range(0, ref.parts())
+                .boxed()
+                .collect(Collectors.partitioningBy(part -> isLeftToOthers(run.object(part))))
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
         AtomicInteger next = new AtomicInteger();
         AtomicBoolean fits = new AtomicBoolean(true);
         AtomicBoolean isFull = new AtomicBoolean();
         resources.cores().forEachBlocking(Math.min(ref.parts(), PARTS_FETCHED_AT_ONCE), fetcher -> {
             for (int i = next.getAndIncrement(); i < ref.parts() && !isFull.get(); i = next.getAndIncrement()) {
-                int part = i;
+                int part = parts.get(i);
                 CachedObject cached = run.object(part).cached();
                 Consumer<Extents.Stretches> all = out -> visit(run, part, wanted, out);
                 Consumer<Extents.Stretches> outline = out -> visit(run, part, Part::visitFilters, out);
@@ -243,6 +252,11 @@ public final class Runs {
             }
         });
         return fits.get();
+    }
+
+    private static boolean isLeftToOthers(RunObject part) {
+        CachedObject cached = part.cached();
+        return cached != null && !cached.isOwned(1);
     }
 
     private static void visit(Run run, int part, BiConsumer<Part, Extents.Stretches> wanted, Extents.Stretches out) {
