@@ -6,7 +6,10 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Bytes that are appended to a series of spare cache files, of which the oldest goes first. Thread-safe. */
+/**
+ * Bytes that are appended to a series of spare cache files, of which the oldest goes first. Each is charged whole when it is
+ * begun, since the disk's accounts are locked while files are evicted, and plans append here. Thread-safe.
+ */
 final class RangeLog {
     private static final int FILES = 32;
 
@@ -14,16 +17,20 @@ final class RangeLog {
     private final long fileBytes;
     private final Map<Long, CacheFile> files = new ConcurrentHashMap<>();
 
-    /** Guarded by this. */
+    // Guarded by this.
     private long newest;
+    private long usedBytes;
+
+    private volatile long roomBytes;
 
     RangeLog(LocalDisk disk, long mostBytes) {
         this.disk = disk;
         this.fileBytes = Math.max(RangeRequest.MOST_BYTES, Math.min(mostBytes / FILES, LocalCopy.CACHEABLE_BYTES));
+        this.roomBytes = disk.spareRoom();
     }
 
     long capacityBytes() {
-        return Math.min(FILES * fileBytes, disk.spareRoom());
+        return Math.min(FILES * fileBytes, roomBytes);
     }
 
     /** Returns their position, which has the file's number in its upper half, or -1 if the disk has no room. */
@@ -35,16 +42,22 @@ final class RangeLog {
 
     private synchronized long extend(int length) {
         CacheFile file = files.get(newest);
-        if (file == null || file.isGone() || file.size() >= fileBytes) {
-            file = disk.newCacheFile();
-            files.put(++newest, file);
-            CacheFile oldest = files.remove(newest - FILES);
+        if (file == null || file.isGone() || usedBytes + length > file.size()) {
+            CacheFile oldest = files.remove(newest + 1 - FILES);
             if (oldest != null) {
                 oldest.delete();
             }
+            file = disk.newCacheFile();
+            if (file.extend(Math.max(fileBytes, length)) < 0) {
+                return -1;
+            }
+            files.put(++newest, file);
+            usedBytes = 0;
+            roomBytes = Math.max(fileBytes, disk.spareRoom());
         }
-        long offset = file.extend(length);
-        return offset < 0 ? -1 : newest << Integer.SIZE | offset;
+        long offset = usedBytes;
+        usedBytes += length;
+        return newest << Integer.SIZE | offset;
     }
 
     private static long offsetOf(long position) {

@@ -23,8 +23,8 @@ public final class CacheFile {
     private volatile @Nullable String key;
     private volatile long lastUse;
 
-    /** Guarded by the {@link DiskSpace}. */
-    int rank;
+    /** Changed under the lock of the {@link DiskSpace}. */
+    volatile int rank;
 
     CacheFile(DiskSpace space, LocalFile file, LocalFolder folder, String owner) {
         this.folder = folder;
@@ -115,7 +115,9 @@ public final class CacheFile {
      * is spare from {@link LocalDisk#RANKS} on.
      */
     public void setRank(int newRank) {
-        space.setRank(this, newRank);
+        if (rank != newRank) {
+            space.setRank(this, newRank);
+        }
     }
 
     public long size() {
