@@ -8,11 +8,11 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.InFlightSlot.Outcome;
 import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ final class Pipeline {
     private final Platform platform;
     private final RecentSlots recent;
     private final Runnable endTerm;
-    private final Deque<InFlightSlot> flights = new ArrayDeque<>();
+    private final Deque<InFlightSlot> flights = new ConcurrentLinkedDeque<>();
     private long lastSent;
     private SlotId confirmed;
     private long usualWriteNanos;
@@ -98,6 +98,7 @@ final class Pipeline {
         return oldest == null || platform.nanoTime() - oldest.sentNanos < period.toNanos();
     }
 
+    /** Needs no lock. */
     boolean hasBeenWritingFor(Duration period) {
         InFlightSlot oldest = flights.peek();
         return oldest != null && oldest.slot != null && platform.nanoTime() - oldest.sentNanos > period.toNanos();

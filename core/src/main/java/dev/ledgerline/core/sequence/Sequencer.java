@@ -141,7 +141,8 @@ public final class Sequencer {
         return pipeline.isYoungerThan(WORD_LASTS);
     }
 
-    synchronized boolean hasBeenStuckFor(Duration period) {
+    /** Pings ask this, and must not queue behind a crowd of commits. */
+    boolean hasBeenStuckFor(Duration period) {
         return pipeline.hasBeenWritingFor(period) && head.leads(head.peek());
     }
 
