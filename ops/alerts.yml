@@ -36,7 +36,7 @@ groups:
           summary: "{{ $labels.instance }} refused work for lack of local disk. Raise --spill-cap."
 
       - alert: LedgerlineLocalDiskTight
-        expr: ledgerline_disk_held_bytes > 0.9 * ledgerline_spill_cap_bytes
+        expr: ledgerline_disk_share_bytes > 0.9 * ledgerline_spill_cap_bytes
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -10,7 +10,7 @@ tests:
       - { series: 'ledgerline_refusals_total{instance="a",code="internal"}', values: 0x20 1x10 }
       - { series: 'ledgerline_refusals_total{instance="a",code="spill_cap_exceeded"}', values: 0x20 1x10 }
       - { series: 'ledgerline_refusals_total{instance="a",code="busy"}', values: 0+60x30 }
-      - { series: 'ledgerline_disk_held_bytes{instance="a"}', values: 960x30 }
+      - { series: 'ledgerline_disk_share_bytes{instance="a"}', values: 960x30 }
       - { series: 'ledgerline_spill_cap_bytes{instance="a"}', values: 1000x30 }
       # Commits wait once checkpoints are eight behind, so the lag never gets much larger.
       - { series: 'ledgerline_checkpoint_lag_versions{instance="a",table="t"}', values: 700x30 }
@@ -46,7 +46,7 @@ tests:
     input_series:
       - { series: 'up{job="ledgerline",instance="a"}', values: 1x30 }
       - { series: 'ledgerline_refusals_total{instance="a",code="conflict"}', values: 0+600x30 }
-      - { series: 'ledgerline_disk_held_bytes{instance="a"}', values: 850x30 }
+      - { series: 'ledgerline_disk_share_bytes{instance="a"}', values: 850x30 }
       - { series: 'ledgerline_spill_cap_bytes{instance="a"}', values: 1000x30 }
       - { series: 'ledgerline_checkpoint_lag_versions{instance="a",table="t"}', values: 150x30 }
       - { series: 'ledgerline_checkpoint_interval_versions{instance="a",table="t"}', values: 100x30 }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class RangeLog {
     private static final int FILES = 32;
+    private static final int FIRST_FILE_BYTES = 16 << 10;
 
     private final LocalDisk disk;
     private final long fileBytes;
@@ -20,6 +21,7 @@ final class RangeLog {
     // Guarded by this.
     private long newest;
     private long usedBytes;
+    private long nextFileBytes = FIRST_FILE_BYTES;
 
     private volatile long roomBytes;
 
@@ -48,11 +50,12 @@ final class RangeLog {
                 oldest.delete();
             }
             file = disk.newCacheFile();
-            if (file.extend(Math.max(fileBytes, length)) < 0) {
+            if (file.extend(Math.max(nextFileBytes, length)) < 0) {
                 return -1;
             }
             files.put(++newest, file);
             usedBytes = 0;
+            nextFileBytes = Math.min(fileBytes, 2 * file.size());
             roomBytes = Math.max(fileBytes, disk.spareRoom());
         }
         long offset = usedBytes;
