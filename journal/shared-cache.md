@@ -41,3 +41,48 @@ and sixteen coordinators have no cores of their own.
 
 **At 600M files, with real disks and a real network, does a plan's one round to fifteen members stay within its wait for the proof, also during three merges?** If not, plans must move to the owners instead.
 And do disk, reads from the store and plans a second scale from 4 to 16 members?
+
+## On one machine
+
+The table of the first section, uniform keys, the main job's rates without its merge and its plans of a day. Seven coordinators with `--spill-cap 1GiB` shared ten cores. One run of 40 s after 70:
+the p99 was 73 ms for small plans, 143 ms for commits and 170 ms for older versions, and all 11,289 answers were right. An earlier run, with six coordinators, the merge, and a far busier machine, had a p99 of 5.7 s,
+most of it waiting for the proof while MinIO was starved.
+
+## On 50 machines
+
+Sixteen coordinators, each pinned to four of six cores, with its own relay to eleven single-node MinIOs. Two workers and twenty load generators. The machines are virtual, joined by tunnels with a round trip of 2 ms or more,
+and differ in speed by up to a factor of two. Through the relay a calm GET took 31 ms and a PUT 64. Each run was made once. It took 167 core-hours.
+
+Easier than production: five columns, no large plans at 600M, 24 GiB of page cache beside each disk, 3,000 writers on four machines, and no parity in the store.
+One machine could not index 600M files in time, because its blocks and spills evicted each other, so the indexes were built on 27.
+
+| 60M files, from empty disks; means in MiB | 4 members | 8 | 16 |
+| --- | --- | --- | --- |
+| share | 2,900 | 1,580 | 860 |
+| read from the store | 2,960 | 1,530 | 790 |
+
+Eight with a cap of 3,000 MB, a quarter of the local files, filled in 32 to 39 s. In the main job with uniform keys and without plans of a day, the p99 was 169 ms for plans and 231 for commits, and the merge took 17.6 s.
+Its commit waited 5.6 s for members, 1,024 paths at a time. A round now takes up to 16,384; that was not timed alone.
+
+Sixteen answered 7,370 small plans a second, which were not checked. They queued 87 ms for the lane's 39 places, which are held during the proof. The run with four failed to start, so the ratio is not known.
+
+**600M files and 210M dead rows**: all sixteen had their shares, of 8.1 to 9.3 GiB, 152 s after starting empty. One that restarted empty was ready after 90 s, and took 30 MiB of ranges from the store.
+Then came 500 commits and 200 small plans a second. Waits are p50 and p99 in ms, of the worst class.
+
+| run | when | small plans | commits |
+| --- | --- | --- | --- |
+| first: all 141,107 answers right | calm | 60, 232 | 128, 305 |
+| | three merges; the sequencer and a tenth of the workers killed during their tasks | 94, 1,722 | 2,063, 22,921 |
+| second: all 120,016 right | calm | 60, 209 | 129, 263 |
+| | three merges | 92, 710 | 406, 6,550 |
+| | the sequencer killed during their commits | 101, 1,239 | 5,403, 12,583 |
+
+**Every target for a p99 of small plans or commits was missed.** The merges took 129 to 154 s, and sequencers peaked at 995 MiB. A run before these was lost to a mistake in starting its shards.
+
+- **The answer to the question is: at the median, but not in the tail.** The slowest calm plans waited 27 to 49 ms for members, about as long as for the proof, the processor or their own sending. So moving plans would not meet the target either.
+- **The local disk's lock is held while files are deleted.** In thread dumps of the first run, 44 requests queued behind one `unlink` to append what they had borrowed. The log now takes its room a file at a time.
+  Three merges' results also reached the limit of 26,000 files, which was raised by half.
+- **Pings queued on the new sequencer's lock**, and the table changed hands four times in 17 s. Without that lock, the second run had one takeover, and a pause of 1.35 s for 2.47. Its kill came at another moment.
+- **What breaks first is the sequencer.** It uses 2.3 of its four cores when calm, and plans and commits all three merges itself: 6M look-ups, whose pages it borrows in turn. A successor begins them again.
+  Having the coordinator that receives a result look its paths up, as it does for a small commit, is untried.
+- The log's fan-out is no limit: the sequencer sent 30 MB a second, and followers 11 to 21.

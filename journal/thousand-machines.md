@@ -57,6 +57,8 @@ Commit d8d3787. The sequencer got SIGKILL at second 70. The merges opened at 110
 - **From second 153 to 179, commits ran at about 180 a second**, while the store's PUTs were no slower than before. The sequencer received 50 MB a second and was mostly idle. The backlog then drained at
   up to 850 a second, but the merges' commits and compactions came, and it lasted to the end. [The cause](sharing-the-store.md#bitmaps-of-dead-rows) was found afterwards. The thousand machines could not be had again.
 
+![Waits in each second of the two runs with 600M files](scale.png)
+
 ## Before and after it
 
 All on the same table, one run after another, with 3,000 writers, 500 commits and 200 small plans a second. Waits are p50 and p99 in ms, of the worst class of plan. Every answer was right.
