@@ -88,3 +88,9 @@ A trace also showed a load reading every fence in turn, to find its milestone be
 
 With the successor cut off from a third coordinator at its fence, that one waited 2.9 to 3.5 s, against 2.5 in release 0.3. A trace showed three questions of 250 ms in turn to the same silent
 process, and 100 to 300 ms between a fence and its term's start. Amid a failover a question is no longer repeated, and the log is not read again after the fence.
+
+## Open: a set-back gives a term's names out again
+
+If a whole bucket is set back by hand, the next term gets the ordinal of one that was undone. A PUT of the undone term that is still under way then replaces a confirmed slot of the new one.
+Release 0.3 prevented that by its condition, which cannot return, since MinIO would again block the successor's read for 30 s. The cure is to put the term's random id into its slots' names,
+and to have listings pass over the names of other ids. That is not built.

@@ -72,7 +72,6 @@ Some are [known issues](../../docs/known-issues.md), and the others lie outside 
 | --- | --- |
 | [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md) | formats/05 |
 | [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md) | operator/06 |
-| [Hung tables took all of the store's connections](hung-tables-took-all-connections.md) | record/03 |
 | [On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s](half-sent-slot-locks-minio.md) | record/04 |
 | [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md) |  |
 | [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md) |  |
@@ -95,6 +94,9 @@ The sections above the list of open bugs describe release 0.3.0.
 
 | Bug | Listed as |
 | --- | --- |
+| [Hung tables took all of the store's connections](hung-tables-took-all-connections.md) | record/03 |
+| [A parallel loop got fewer threads than there were cores](loops-lost-their-helpers.md) |  |
+| [A version that nobody saw](version-that-nobody-saw.md) |  |
 | [Spark rows that had lost their origin counted as new rows](spark-rows-that-lose-their-origin.md) | clients/06 |
 | [A plain append did not conflict on what its checkpointed rows read](spark-append-forgets-what-a-checkpoint-read.md) | clients/07 |
 | [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md) | record/07 |
