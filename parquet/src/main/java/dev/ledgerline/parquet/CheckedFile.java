@@ -40,7 +40,12 @@ public final class CheckedFile {
 
     /** The same file, read through its checksums. One request fetches all of a small one. Not thread-safe. */
     static FileBytes checking(FileBytes file) {
-        byte[] end = file.tail(STEP_BYTES);
+        return checking(file, STEP_BYTES);
+    }
+
+    /** The same, where the first request fetches this much of the file's end, which is kept. */
+    public static FileBytes checking(FileBytes file, int keptBytes) {
+        byte[] end = file.tail(keptBytes);
         long endStart = file.size() - end.length;
         CheckedFile checked = new CheckedFile(new FileBytes(file.name(), file.size(), (position, into, at, length) -> {
             if (position >= endStart) {

@@ -63,14 +63,17 @@ public record StoredFooter(
 
     /** Of a file on this machine, which messages call {@code name}. */
     public static StoredFooter of(Path path, String name) {
-        return FileBytes.reading(path, name, file -> {
-            try {
-                return FooterParser.parse(file, FooterParser.Limits.NONE, column -> false, chunk -> {})
-                        .footer();
-            } catch (TException e) {
-                throw ParquetFile.unreadable(name, e);
-            }
-        });
+        return FileBytes.reading(path, name, StoredFooter::of);
+    }
+
+    /** Refuses a file that is no Parquet. */
+    public static StoredFooter of(FileBytes file) {
+        try {
+            return FooterParser.parse(file, FooterParser.Limits.NONE, column -> false, chunk -> {})
+                    .footer();
+        } catch (TException e) {
+            throw ParquetFile.unreadable(file.name(), e);
+        }
     }
 
     /** Hands over every chunk. Null also if the file has another size. */

@@ -95,7 +95,7 @@ public record StoredScalar(SchemaElement element, DataType type, Form form, Stri
         return element.getConverted_type() == ConvertedType.JSON;
     }
 
-    boolean isInMilliseconds() {
+    public boolean isInMilliseconds() {
         LogicalType logical = element.getLogicalType();
         return (logical != null && logical.isSetTIMESTAMP())
                 ? logical.getTIMESTAMP().getUnit().isSetMILLIS()
