@@ -28,6 +28,7 @@
     <module>verification/bench</module>
     <module>cli</module>
     <module>spark</module>
+    <module>trino</module>
     <module>dist</module>
     <module>verification/iceberg-test</module>
     <module>verification/ingest-test</module>
