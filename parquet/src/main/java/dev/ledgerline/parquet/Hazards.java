@@ -24,8 +24,10 @@ public final class Hazards {
     /** Rewrites a file with Ledgerline's own reader, which converts each value exactly or refuses it. */
     public static final String REMEDY = "Copy its rows with 'ledgerline append', and remove it.";
 
-    private static final long FIRST_MODERN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
-    private static final long FIRST_MODERN_MICROS = microsAt(1900, 1, 1);
+    /** From these on, Spark's legacy calendar agrees with every other engine's. */
+    public static final long FIRST_MODERN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
+
+    public static final long FIRST_MODERN_MICROS = microsAt(1900, 1, 1);
     private static final long FIRST_NANOSECOND_MICROS = microsAt(1677, 9, 22);
     private static final long LAST_NANOSECOND_MICROS = microsAt(2262, 4, 11);
 

@@ -2,6 +2,7 @@ package dev.ledgerline.trino;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.parquet.Origin;
 import dev.ledgerline.parquet.StoredScalar;
 import dev.ledgerline.parquet.StoredSchema;
@@ -50,14 +51,16 @@ final class FileColumns {
     private final Origin origin;
     private final StoredSchema schema;
     private final MessageColumnIO message;
+    private final ChangedColumns changed;
     private final TrinoTypes types;
 
-    FileColumns(OpenFile file, TrinoTypes types) {
+    FileColumns(OpenFile file, ChangedColumns changed, TrinoTypes types) {
         MessageType declared = file.metadata().getFileMetaData().getSchema();
         this.location = file.location();
         this.origin = file.footer().origin();
         this.schema =
                 file.footer().columns().orElseThrow(() -> Failures.refusal(file.location(), "has a malformed schema"));
+        this.changed = changed;
         this.types = types;
         requireDistinctNames(declared, location);
         this.message = ParquetTypeUtils.getColumnIO(declared, declared);
@@ -80,6 +83,7 @@ final class FileColumns {
     /** Null if the file lacks the column. */
     @Nullable
     Decoding decodingOf(Field column) {
+        changed.requireNoMisnaming(location, schema, column.physicalName());
         StoredTypes.misfit(schema, column).ifPresent(problem -> {
             throw Failures.refusal(location, problem);
         });

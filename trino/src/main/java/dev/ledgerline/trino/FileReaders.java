@@ -2,6 +2,7 @@ package dev.ledgerline.trino;
 
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.parquet.ChangedColumns;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.Column;
 import io.trino.parquet.PrimitiveField;
@@ -30,12 +31,14 @@ final class FileReaders {
     private static final int MOST_RANGES = 1000;
 
     private final TableDefinition table;
+    private final ChangedColumns changed;
     private final List<TableColumn> columns;
     private final Map<TableColumn, Domain> filter;
     private final TrinoTypes types;
 
     FileReaders(TableDefinition table, List<TableColumn> columns, TupleDomain<TableColumn> filter, TrinoTypes types) {
         this.table = table;
+        this.changed = ChangedColumns.of(table);
         this.columns = columns;
         this.filter = filter.simplify(MOST_RANGES).getDomains().orElse(Map.of());
         this.types = types;
@@ -52,7 +55,7 @@ final class FileReaders {
     }
 
     private FileRows rowsOf(OpenFile file, AggregatedMemoryContext memory) throws IOException {
-        FileColumns stored = new FileColumns(file, types);
+        FileColumns stored = new FileColumns(file, changed, types);
         List<Column> read = new ArrayList<>();
         List<Function<SourcePage, Block>> outputs = new ArrayList<>();
         Map<ColumnDescriptor, Domain> bounded = new HashMap<>();

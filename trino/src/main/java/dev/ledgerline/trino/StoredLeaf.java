@@ -1,6 +1,7 @@
 package dev.ledgerline.trino;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.Origin;
 import dev.ledgerline.parquet.StoredScalar;
 import io.trino.parquet.PrimitiveField;
@@ -12,7 +13,6 @@ import io.trino.spi.type.IntegerType;
 import io.trino.spi.type.LongTimestamp;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.Type;
-import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 import org.apache.parquet.io.PrimitiveColumnIO;
 import org.apache.parquet.schema.Type.Repetition;
@@ -24,9 +24,6 @@ import org.apache.parquet.schema.Type.Repetition;
  * @param name the table's name for it
  */
 record StoredLeaf(String location, String name, PrimitiveColumnIO column, StoredScalar scalar, Origin origin) {
-    private static final long FIRST_MODERN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
-    private static final long FIRST_MODERN_MICROS =
-            TimeUnit.DAYS.toMicros(LocalDate.of(1900, 1, 1).toEpochDay());
 
     Decoding as(Type type) {
         if (scalar.form() == StoredScalar.Form.NULLS) {
@@ -69,7 +66,7 @@ record StoredLeaf(String location, String name, PrimitiveColumnIO column, Stored
     }
 
     private void appendTime(long micros, Type type, BlockBuilder into) {
-        if (micros < FIRST_MODERN_MICROS && scalar.isInLegacyCalendar(origin)) {
+        if (micros < Hazards.FIRST_MODERN_MICROS && scalar.isInLegacyCalendar(origin)) {
             throw legacyRefusal("a time before 1900");
         } else if (type instanceof TimestampType) {
             type.writeLong(into, micros);
@@ -80,7 +77,7 @@ record StoredLeaf(String location, String name, PrimitiveColumnIO column, Stored
 
     private void appendLegacyDate(Block read, int position, BlockBuilder into) {
         int day = DateType.DATE.getInt(read, position);
-        if (day < FIRST_MODERN_DAY) {
+        if (day < Hazards.FIRST_MODERN_DAY) {
             throw legacyRefusal("a date before 1582-10-15");
         }
         DateType.DATE.writeInt(into, day);

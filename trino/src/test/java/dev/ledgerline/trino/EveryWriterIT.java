@@ -62,7 +62,7 @@ record EveryWriterIT(Cluster cluster) {
             "code = X'C3A9'",
             "code < X'FF'",
             "seal = X'00FF'",
-            "box.width = 1",
+            "box[1] = 1",
             "box IS NULL",
             "tags IS NOT NULL",
             "extras IS NULL");

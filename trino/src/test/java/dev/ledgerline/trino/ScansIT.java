@@ -138,6 +138,32 @@ record ScansIT(Cluster cluster) {
     }
 
     @Test
+    void filesKeepTheirMeaningWhenColumnsAreRenamedDroppedAndWidened() throws IOException {
+        TableClient table = cluster.create(
+                "altered", "a long, b long, n byte, note string, box " + Cluster.struct("width", "long"));
+        cluster.append("altered", "{'a':1,'b':20,'n':3,'note':'old','box':{'width':4}}".replace('\'', '"'));
+        cluster.product.output(
+                "alter",
+                "altered",
+                "--rename-column=a:b,b:a,box.width:span",
+                "--drop-column=note",
+                "--widen-column=n long");
+        cluster.product.output("alter", "altered", "--add-column=note string, box.width long");
+
+        assertThat(
+                        cluster.rows(
+                                "SELECT a, b, n, note, box.span, box.width FROM altered WHERE a = 20 AND n = 3 AND note IS NULL"))
+                .containsExactly("[20, 1, 3, null, 4, null]");
+        assertThat(cluster.rows("SELECT a, note, box.width FROM altered FOR VERSION AS OF 1 WHERE a = 1"))
+                .containsExactly("[1, old, 4]");
+
+        cluster.product.output("alter", "altered", "--rename-column=n:x");
+        Cluster.commit(table, cluster.fixture("gzip.parquet"), "misnamed", Map.of());
+        assertThatThrownBy(() -> cluster.rows("SELECT x FROM altered"))
+                .hasMessageContainingAll("misnamed", "hold as 'n'");
+    }
+
+    @Test
     void aTransactionStaysWithOneVersionOfOneTable() throws IOException {
         cluster.append("held", "{\"id\":1}");
         TableClient table = cluster.client.table("held");
