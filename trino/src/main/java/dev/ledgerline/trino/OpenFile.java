@@ -1,5 +1,7 @@
 package dev.ledgerline.trino;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.CheckedFile;
@@ -44,7 +46,17 @@ final class OpenFile extends AbstractParquetDataSource {
             metadata = MetadataReader.readFooter(this, OPTIONS, Optional.empty(), Optional.empty());
         } catch (IOException | RuntimeException e) {
             folder.distrust(file.path());
+            requireCommittedSize(folder, file);
             throw e;
+        }
+    }
+
+    private static void requireCommittedSize(Store folder, DataFile file) {
+        long size = folder.size(file.path());
+        if (size != file.size()) {
+            String problem = size < 0 ? "is missing" : "has " + size + " bytes, but was committed with " + file.size();
+            throw new LedgerlineException(
+                    ErrorCode.CORRUPT, file.location(folder.location()) + " " + problem + ". " + CheckedFile.REMEDY);
         }
     }
 

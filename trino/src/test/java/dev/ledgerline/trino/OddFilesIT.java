@@ -82,7 +82,7 @@ record OddFilesIT(Cluster cluster) {
         bytes[25] ^= 1;
         Files.delete(file);
         assertThatThrownBy(() -> cluster.rows("TABLE damaged"))
-                .hasMessageContainingAll(file.getFileName().toString(), "missing");
+                .hasMessageContainingAll(file + " is missing", "ledgerline commit");
         Files.write(file, bytes);
         assertThatThrownBy(() -> cluster.rows("TABLE damaged")).hasMessageContainingAll(file.toString(), "checksum");
     }
