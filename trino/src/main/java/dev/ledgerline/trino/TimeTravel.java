@@ -2,6 +2,7 @@ package dev.ledgerline.trino;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
+import io.airlift.slice.Slice;
 import io.trino.spi.connector.ConnectorTableVersion;
 import io.trino.spi.connector.PointerType;
 import io.trino.spi.type.BigintType;
@@ -14,6 +15,7 @@ import io.trino.spi.type.SmallintType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.TinyintType;
 import io.trino.spi.type.Type;
+import io.trino.spi.type.VarcharType;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -41,8 +43,11 @@ final class TimeTravel {
         } else if (List.of(TinyintType.TINYINT, SmallintType.SMALLINT, IntegerType.INTEGER, BigintType.BIGINT)
                 .contains(type)) {
             return At.version((long) pointer.getVersion());
+        } else if (type instanceof VarcharType) {
+            return At.tag(((Slice) pointer.getVersion()).toStringUtf8());
         }
-        throw LedgerlineException.badRequest("A version is a whole number, not a " + type.getDisplayName() + ".");
+        throw LedgerlineException.badRequest(
+                "A version is a whole number or a tag, not a " + type.getDisplayName() + ".");
     }
 
     private static Instant inZone(long localMicros, ZoneId zone) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -131,7 +132,9 @@ record ScansIT(Cluster cluster) {
         }
         assertThatThrownBy(() -> cluster.rows("SELECT * FROM travel FOR VERSION AS OF 99"))
                 .hasMessageContaining("99");
-        assertThatThrownBy(() -> cluster.rows("SELECT * FROM travel FOR VERSION AS OF 'a'"))
+        table.alter(TableChange.ofTag("Q4", 1L));
+        assertThat(cluster.rows("SELECT * FROM travel FOR VERSION AS OF 'Q4'")).containsExactly("[1]");
+        assertThatThrownBy(() -> cluster.rows("SELECT * FROM travel FOR VERSION AS OF 0.1"))
                 .hasMessageContaining("whole number");
         assertThatThrownBy(() -> cluster.rows("SELECT * FROM travel FOR TIMESTAMP AS OF DATE '2001-06-01'"))
                 .hasMessageContaining("2001");
