@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.inject.Key;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.schema.DataType;
@@ -118,7 +119,8 @@ final class Cluster implements AutoCloseable {
                 source,
                 Files.createDirectories(Path.of(table.describe().location())).resolve(path));
         table.commit(
-                Actions.of(List.of(DataFile.of(path, Files.size(copy)).withPartitionValues(partition)), List.of()));
+                Actions.of(List.of(DataFile.of(path, Files.size(copy)).withPartitionValues(partition)), List.of()),
+                CommitOptions.NONE.withSchemaVersion(table.describe().version()));
     }
 
     /** Makes a table of one fixture, and returns its name. */
