@@ -88,12 +88,14 @@ public final class SequencerWatch {
     }
 
     private boolean isTimeToLook(TableState state) {
+        // Until a distant table has a sequencer, each of its reads takes ten requests in turn.
+        boolean isUrgent = version < 0 && storage.store().isRemote();
         if (state.version() != version) {
             // A table that has only just been opened has not been seen to change.
             changedNanos = platform.nanoTime() - (version < 0 ? IN_USE_FOR.toNanos() : 0);
             version = state.version();
         }
-        boolean due = !hasPassed(IN_USE_FOR, changedNanos) || hasPassed(IDLE_PERIOD, lookedNanos);
+        boolean due = isUrgent || !hasPassed(IN_USE_FOR, changedNanos) || hasPassed(IDLE_PERIOD, lookedNanos);
         lookedNanos = due ? platform.nanoTime() : lookedNanos;
         return due;
     }
