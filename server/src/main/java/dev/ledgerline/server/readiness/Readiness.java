@@ -43,7 +43,6 @@ public final class Readiness implements AutoCloseable {
     private volatile State state = State.WARMING;
     private volatile boolean hasMetPeers;
     private volatile boolean isWarm;
-    private volatile double declinedShare = 1;
 
     /** Takes a function that makes a request for a URL, with the token of this coordinator. */
     public Readiness(Ledger ledger, Function<String, Request> requests) {
@@ -71,11 +70,6 @@ public final class Readiness implements AutoCloseable {
         if (!isWarm && System.nanoTime() - startNanos > WARMED_BY_USE_AFTER.toNanos()) {
             becomeWarm();
         }
-    }
-
-    /** A client leaves for a second when it is told to, so this sets how many requests it sends in between. */
-    boolean asksToBeAvoided() {
-        return state == State.WARMING ? Math.random() < declinedShare : state != State.READY;
     }
 
     State state() {
@@ -112,12 +106,10 @@ public final class Readiness implements AutoCloseable {
             await(members::hasMetAll, MEET_PEERS_WITHIN);
             hasMetPeers = true;
             if (!warmPeers().isEmpty()) {
+                // The plans also bring in the tables that are in use.
+                long plans = new WarmUp(members.self().address(), requests).rehearse(warmPeers());
                 await(ledger::isFilled, FILL_WITHIN);
-                for (int step = 1; step <= 20; step++) {
-                    declinedShare = Math.pow(0.8, step);
-                    Thread.sleep(1000);
-                }
-                LOG.info("Ready after {} ms", millisSinceStart());
+                LOG.info("Ready after {} ms and {} plans to warm up", millisSinceStart(), plans);
                 becomeWarm();
             }
         } catch (InterruptedException e) {

@@ -31,7 +31,7 @@ public record ReadinessRoutes(Ledger ledger, Readiness readiness, PlanSamples sa
     /** Comes before every request. */
     public void introduce(Exchange exchange) {
         State state = readiness.state();
-        if (readiness.asksToBeAvoided()) {
+        if (state != State.READY) {
             exchange.setHeader(MemberList.AVOID_HEADER, wordFor(state));
         }
         List<Member> alive = ledger.members().alive();
