@@ -48,6 +48,28 @@ when the client's probe failed, after 1.3 s. A request at a silent coordinator i
 A slow follower answered each of the client's probes within the half second that counts as prompt, and so kept its share. It now notices its own late timer, and asks to be avoided.
 That sees quotas, swapping and collections. It would not see a process that is only short of cores.
 
+## At 60M files
+
+Six columns, four cores for each coordinator, 50 s of warm-up from empty disks, on a 32-core machine whose host was short of processor time. One run of each fault, with every answer right, and none of the old code.
+Between 10 and 40% of the plans were late in the 5 s before each fault, so "met again" cannot be judged. The last column is when most commits were in time again.
+
+| Fault | Slowest plan, s | Slowest commit, s | Commits back, s |
+| --- | --- | --- | --- |
+| Sequencer frozen | 1.1 | 1.5 | 2 |
+| …killed during the merge | 0.9 | 2.0 | 1 |
+| …mute during the merge | 1.5 | 1.6 | 2 |
+| …deaf, while another refilled its disk | 1.4 | 2.2 | 3 |
+| Follower killed | 0.17 | 0.24 | 0 |
+| Follower slowed | 0.32 | 1.0 | 2 |
+
+From missing the sequencer to the next term took 0.33 to 0.64 s. With sixteen coordinators and 500 commits a second, the heir was itself missed half a second later, under its backlog, and the table changed hands four times in 17 s.
+So for 5 s after a failover only the old, slower rules apply. That was not run again at that size.
+
+## Every disk lost
+
+`bench start-up` on the distant store at 2M files reaches `/health` in 1.8 s and its first plan in 4.7 to 4.9 s. A trace showed one probe of about 300 ms after another, since a new process waited 5 s before it looked for a sequencer.
+Looking at once gives 4.2 s (two runs each, alternately). The check of the store and the loading of the log still take 1.3 s side by side, with pauses of 0.2 to 0.3 s that look like first decoding.
+
 ## Not measured
 
 Each follower takes the whole log from the sequencer, [3.5 MB a second at 500 commits](following.md). Fifteen would take 0.4 Gbit/s, and 1.7 at 2,000 commits, so no relays were built.

@@ -76,3 +76,6 @@ the time of that pause, which may be the cause. The seed was run once more, unde
 
 **With format 3** One run at `2df69e27` on an idle machine (MinIO, partitions, 120 s, 256 MiB) had 7 waits over 3 s, of 3,714: up to 5.4 s while two coordinators were paused, 4.1 s under a pause and 3.3 s under a kill.
 Five runs of 170 s at `aaa2dd29`, on 20 cores, had longest waits of 2.2 to 2.6 s. Both the product and the check's load have changed since: the check now also drops, removes, backs up and recovers a table.
+
+**With [heirs](../failover-at-peak.md)** One such run on fourteen cores of a machine with a load average of over 100 had 26 waits over 3 s, of 902. The longest, 11.5 s, began while a terminated coordinator restarted; a pause cost 1.2 s and a kill 2.5 s.
+It was not traced. All three coordinators also peaked at 249 to 251 MiB, where the check allows 248.

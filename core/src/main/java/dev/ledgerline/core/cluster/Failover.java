@@ -28,6 +28,9 @@ final class Failover {
     private static final Logger LOG = LoggerFactory.getLogger(Failover.class);
     private static final Duration TRIES_APART = Duration.ofSeconds(1);
 
+    /** An heir meets all the writes that have waited, and is slow to answer for a while. The next would fare no better. */
+    private static final Duration HEIRS_GRACE = Duration.ofSeconds(5);
+
     /** The second member's silence may have begun a little later. */
     private static final double SECONDING_SUSPICION = 0.6;
 
@@ -117,10 +120,11 @@ final class Failover {
     }
 
     private boolean isMissed(Entry.Fence sequencer) {
+        Duration pause = sequencer.equals(tried) ? TRIES_APART : HEIRS_GRACE;
         return isInOffice(sequencer)
                 && health.hasHeard(sequencer)
                 && peers.suspicion(sequencer.address()) >= 1
-                && !(sequencer.equals(tried) && platform.nanoTime() - triedNanos < TRIES_APART.toNanos());
+                && (tried == null || platform.nanoTime() - triedNanos >= pause.toNanos());
     }
 
     private boolean isHeard(String address) {

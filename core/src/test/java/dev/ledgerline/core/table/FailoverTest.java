@@ -115,6 +115,19 @@ class FailoverTest {
         assertThat(sequencer()).isEqualTo("newcomer");
     }
 
+    @Test
+    void anHeirThatIsSlowAtFirstKeepsTheTable() {
+        Stream.of(heir, third).forEach(this::missOld);
+        third.append(1);
+        Stream.of(old, third).forEach(node -> node.suspects.add(heir.self()));
+        third.suspects.remove("old");
+        third.prompt.add("old");
+
+        third.append(1);
+
+        assertThat(sequencer()).isEqualTo(heir.self());
+    }
+
     private void greet() {
         for (int round = 0; round < 3; round++) {
             cluster.clock.advance(Duration.ofSeconds(5));
