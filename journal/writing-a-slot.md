@@ -89,8 +89,22 @@ A trace also showed a load reading every fence in turn, to find its milestone be
 With the successor cut off from a third coordinator at its fence, that one waited 2.9 to 3.5 s, against 2.5 in release 0.3. A trace showed three questions of 250 ms in turn to the same silent
 process, and 100 to 300 ms between a fence and its term's start. Amid a failover a question is no longer repeated, and the log is not read again after the fence.
 
-## Open: a set-back gives a term's names out again
+## A set-back gave a term's names out again
 
-If a whole bucket is set back by hand, the next term gets the ordinal of one that was undone. A PUT of the undone term that is still under way then replaces a confirmed slot of the new one.
-Release 0.3 prevented that by its condition, which cannot return, since MinIO would again block the successor's read for 30 s. The cure is to put the term's random id into its slots' names,
-and to have listings pass over the names of other ids. That is not built.
+If a whole bucket is set back by hand, the next term gets the ordinal of one that was undone. While names held only the ordinal, a late PUT of the undone term replaced a confirmed slot of the new one.
+Release 0.3 prevented that by its condition, which cannot return, since MinIO would again block the successor's read for 30 s. A look at the log before a write after a quiet second
+cost a round trip, and missed a PUT that was under way. So the term's random id went into the names, and that look was removed.
+
+| Place of the id | |
+| --- | --- |
+| Before the range of 4,096 slots | Cleanup would list a whole term to find what lies behind it |
+| Behind the slot's number | A file's name would no longer be its number |
+| Behind the range, chosen | Cleanup lists up to 4,096 names more |
+
+Passing over other ids is right only while a process has the right id, and two histories no longer collide where a stamp would show it. `RestoreByHandTest` has each case.
+
+- A copy overwrites a live term's fence and spares its slots. The sequencer reads its fence beside each write: one more GET, and on S3 no more round trips. That was not timed.
+- A process knows the undone fence and then reads the new one. It answers `corrupt`.
+- A root of the undone term lands late. A process reads a term's fence once before it believes an end that no sequencer vouches for.
+
+The first term's names have no id, since a create draws a new folder. A recovery can go on in the same one, so its first term is vacant.

@@ -315,7 +315,7 @@ class CommandsTest {
         assertThat(product.output(
                         "inspect",
                         Catalog.placementOf(store, table).logFolder(store).location() + "/"
-                                + new SlotName(0, 0).objectName()))
+                                + SlotName.ofFence(0).objectName()))
                 .contains("SLOT");
     }
 

@@ -46,6 +46,10 @@ final class FirstSlots {
      * @param wanted the version to go to, if it stands before {@code least}
      */
     long reach(long least, long wanted, String tableId, TableImage image) {
+        if (state().slot() < 0) {
+            // A first term's names have no id, and after a store is set back, a recovery goes on in the same folder.
+            table.takeover().beginVacant();
+        }
         for (int takeovers = 1; ; takeovers++) {
             TableState seen = state();
             if (seen.identity() != null

@@ -51,12 +51,11 @@ final class Sweep {
         table.log().raiseFloor(floorSlot);
         delete(atOrBelow.stream().skip(1).map(RootName::objectName).toList(), root);
         List<SlotName> names = new ArrayList<>();
-        // A slot at the floor or above may be one that came too late for an earlier term.
+        // An undone term's folder lists before or behind the log's own for the same numbers.
         Listing.of(store, SlotName.FOLDER)
                 .flatMap(name -> SlotName.parse(name).stream())
-                .takeWhile(name -> name.ordinal() < root.termOrdinal()
-                        || (name.ordinal() == root.termOrdinal() && name.number() < floorSlot))
-                .filter(name -> !name.isFence())
+                .takeWhile(name -> isBefore(name, root.termOrdinal(), floorSlot + SlotName.SLOTS_PER_FOLDER))
+                .filter(name -> !name.isFence() && isBefore(name, root.termOrdinal(), floorSlot))
                 .forEachOrdered(name -> {
                     names.add(name);
                     if (names.size() == SLOTS_AT_ONCE) {
@@ -65,6 +64,11 @@ final class Sweep {
                     }
                 });
         sweep(names, root);
+    }
+
+    /** A slot with a higher number may be one that came too late for an earlier term. */
+    private static boolean isBefore(SlotName name, long ordinal, long slot) {
+        return name.ordinal() < ordinal || (name.ordinal() == ordinal && name.number() < slot);
     }
 
     /** Objects go before the slots that released them, or a crash would forget them. */

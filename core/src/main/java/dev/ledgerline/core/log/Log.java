@@ -201,12 +201,12 @@ public final class Log {
      * @throws StoreException if the outcome is unknown
      */
     public boolean contend(long ordinal, Slot fence) {
-        SlotName name = ordinal == 0 ? new SlotName(0, fence.number()) : SlotName.ofFence(ordinal);
+        SlotName name = ordinal == 0 ? new SlotName(0, 0, fence.number()) : SlotName.ofFence(ordinal);
         byte[] bytes = seal(fence);
         if (!IoClass.LOG.call(() -> store.create(name.objectName(), ByteBuffer.wrap(bytes)))) {
             return false;
         }
-        terms.learn(ordinal, fence.number());
+        terms.learn(ordinal, fence.term(), fence.number());
         objects.remember(name, fence, bytes);
         return true;
     }
@@ -217,7 +217,7 @@ public final class Log {
 
     /** Stores a slot, sealed into {@code bytes}, of a term that this process began. Repeating a call that failed is safe. */
     public void put(long ordinal, Slot slot, byte[] bytes) {
-        SlotName name = new SlotName(ordinal, slot.number());
+        SlotName name = new SlotName(ordinal, slot.term(), slot.number());
         IoClass.LOG.run(() -> store.put(name.objectName(), ByteBuffer.wrap(bytes)));
         // One slow read does not make a store silent that takes writes.
         silence.end();

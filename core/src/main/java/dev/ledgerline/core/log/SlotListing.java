@@ -4,6 +4,7 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -56,7 +57,7 @@ public final class SlotListing {
                 .filter(later -> !later.isStray());
     }
 
-    /** False for a slot that is known to have come too late for its term. */
+    /** False for a slot that is known to have come too late for its term, or whose term was undone. */
     public boolean isInLog(SlotName name) {
         return terms.nameOf(terms.numberOf(name)).equals(name);
     }
@@ -131,17 +132,30 @@ public final class SlotListing {
 
     /** A fence leaves out only slots that were never confirmed, unless it was written while some were missing. */
     public void requireNoConfirmedSlotBehind(Slot fence) {
-        SlotName last = terms.nameOf(fence.number() - 1);
-        store.list(SlotName.FOLDER, last.objectName(), Log.MAX_IN_FLIGHT + 1).stream()
-                .flatMap(name -> SlotName.parse(name).stream())
-                .filter(name -> name.ordinal() == last.ordinal())
-                .reduce((earlier, later) -> later)
+        lastBehind(terms.nameOf(fence.number() - 1))
                 .map(name -> objects.fetch(name, false))
                 .filter(leftOut -> !leftOut.isStray() && leftOut.lastConfirmed() >= fence.number())
                 .ifPresent(leftOut -> {
                     throw new CorruptException(
                             log.nameOf(fence.number()), "it was written while slot " + fence.number() + " was missing");
                 });
+    }
+
+    /** The last of the next stored slots of the term of {@code end}, among more than can be in flight. */
+    private Optional<SlotName> lastBehind(SlotName end) {
+        int wanted = Log.MAX_IN_FLIGHT + 1;
+        return Stream.iterate(
+                        store.list(SlotName.FOLDER, end.objectName(), wanted),
+                        page -> !page.isEmpty(),
+                        page -> page.size() < wanted
+                                ? List.of()
+                                : store.list(SlotName.FOLDER, page.get(wanted - 1), wanted))
+                .flatMap(List::stream)
+                .flatMap(name -> SlotName.parse(name).stream())
+                .takeWhile(name -> name.ordinal() == end.ordinal())
+                .filter(name -> name.term() == terms.idOf(end.ordinal()))
+                .limit(wanted)
+                .reduce((earlier, later) -> later);
     }
 
     /** Whether a later slot shows that the one after {@code slot} was written. Others may just have overtaken it. */

@@ -63,7 +63,7 @@ final class SlotObjects {
         } catch (CorruptException e) {
             // The store has answered, however long the rest takes.
             silence.end();
-            return requireNumber(name, Envelope.SLOT.readOversized(store, name.objectName(), Slot.class, e));
+            return requireFit(name, Envelope.SLOT.readOversized(store, name.objectName(), Slot.class, e));
         }
         return bytes == null ? null : keep ? open(name, bytes) : decode(name, bytes);
     }
@@ -73,7 +73,7 @@ final class SlotObjects {
     }
 
     Slot decode(SlotName name, byte[] bytes) {
-        Slot slot = requireNumber(name, Envelope.SLOT.open(name.objectName(), bytes, Slot.class));
+        Slot slot = requireFit(name, Envelope.SLOT.open(name.objectName(), bytes, Slot.class));
         return strays.include(bytes) ? slot.asStray() : slot;
     }
 
@@ -96,9 +96,11 @@ final class SlotObjects {
                 && stamp.equals(Slot.stampIn(start));
     }
 
-    private Slot requireNumber(SlotName name, Slot slot) {
+    private Slot requireFit(SlotName name, Slot slot) {
         if (slot.number() != terms.numberOf(name)) {
             throw new CorruptException(name.objectName(), "it holds slot " + slot.number());
+        } else if (name.isFence() && terms.knowsAnother(name.ordinal(), slot)) {
+            throw Terms.replaced(name.ordinal());
         }
         return slot;
     }

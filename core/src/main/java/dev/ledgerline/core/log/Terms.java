@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,16 @@ public final class Terms {
     private final Store store;
     private final NavigableMap<Long, Long> firstSlots = new ConcurrentSkipListMap<>(Map.of(0L, 0L));
     private final NavigableMap<Long, Long> ordinals = new ConcurrentSkipListMap<>(Map.of(0L, 0L));
+    private final Map<Long, Long> ids = new ConcurrentHashMap<>(Map.of(0L, 0L));
+    private volatile long lastChecked;
 
     Terms(Store store) {
         this.store = store;
     }
 
-    public synchronized void learn(long ordinal, long firstSlot) {
+    public synchronized void learn(long ordinal, long term, long firstSlot) {
         if (!firstSlots.containsKey(ordinal)) {
+            ids.put(ordinal, term);
             ordinals.put(firstSlot, ordinal);
             firstSlots.put(ordinal, firstSlot);
         }
@@ -49,9 +53,7 @@ public final class Terms {
     /** The first slot of a later term than the first, which is then durable, or null if the store has none now. */
     public @Nullable Slot readFence(long ordinal) {
         String name = SlotName.ofFence(ordinal).objectName();
-        Slot fence = IoClass.LOG
-                .call(() -> Optional.ofNullable(Envelope.SLOT.read(store, name, Slot.class)))
-                .orElse(null);
+        Slot fence = read(name);
         if (fence != null && !firstSlots.containsKey(ordinal)) {
             // A file server that restarts before the sync takes the link back, and the sync says nothing of that.
             store.makeDurable(name);
@@ -64,9 +66,52 @@ public final class Terms {
                     .noneMatch(entry -> entry instanceof Entry.Fence term && term.ordinal() == ordinal)) {
                 throw new CorruptException(name, "it holds another slot");
             }
-            learn(ordinal, fence.number());
+            learn(ordinal, fence.term(), fence.number());
+            if (ordinal == newest() && !knowsAnother(ordinal, fence)) {
+                lastChecked = ordinal;
+            }
         }
         return fence;
+    }
+
+    /** Reads the fence of a term that only a root has told of. That may be a late root of a term that was undone. */
+    public void requireFence(long ordinal) {
+        if (ordinal != lastChecked && isReplaced(ordinal)) {
+            throw replaced(ordinal);
+        }
+        lastChecked = ordinal;
+    }
+
+    /** Whether the store now has another term's fence in the place of a known one. One that is lost or damaged tells nothing. */
+    public boolean isReplaced(long ordinal) {
+        try {
+            Slot fence = ordinal == 0 ? null : read(SlotName.ofFence(ordinal).objectName());
+            return fence != null && knowsAnother(ordinal, fence);
+        } catch (CorruptException damaged) {
+            return false;
+        }
+    }
+
+    /** If so, this process would look for the slots behind {@code fence} under the wrong names. Reads nothing. */
+    boolean knowsAnother(long ordinal, Slot fence) {
+        return ordinal > 0 && ids.getOrDefault(ordinal, fence.term()) != fence.term();
+    }
+
+    static CorruptException replaced(long ordinal) {
+        return new CorruptException(
+                SlotName.ofFence(ordinal).objectName(),
+                "it begins another term than it did, as when a table is restored by hand");
+    }
+
+    private @Nullable Slot read(String name) {
+        return IoClass.LOG
+                .call(() -> Optional.ofNullable(Envelope.SLOT.read(store, name, Slot.class)))
+                .orElse(null);
+    }
+
+    /** For a term that this process knows of. */
+    long idOf(long ordinal) {
+        return Objects.requireNonNull(ids.get(ordinal));
     }
 
     long numberOf(SlotName name) {
@@ -97,7 +142,8 @@ public final class Terms {
     /** Reads nothing. */
     SlotName likelyNameOf(long slot) {
         Map.Entry<Long, Long> term = Objects.requireNonNull(ordinals.floorEntry(Math.max(0, slot)));
-        return term.getKey() == slot ? SlotName.ofFence(term.getValue()) : new SlotName(term.getValue(), slot);
+        long ordinal = term.getValue();
+        return term.getKey() == slot ? SlotName.ofFence(ordinal) : new SlotName(ordinal, idOf(ordinal), slot);
     }
 
     /** Halves the range, but goes around damage, which must not cost the slots of other terms. */

@@ -114,7 +114,8 @@ final class LogCheck {
      */
     boolean corroborate(TableState end) {
         List<Seen> seen = new ArrayList<>();
-        together(() -> seen.addAll(seenByOthers.get()), this::heedNotices);
+        together(() -> seen.addAll(seenByOthers.get()), this::heedNotices, () -> log.terms()
+                .requireFence(end.termOrdinal()));
         together(seen.stream()
                 .distinct()
                 .filter(one -> !one.slot().equals(lastOf(end)))

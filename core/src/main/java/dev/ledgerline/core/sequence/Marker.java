@@ -2,8 +2,6 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.runtime.Platform;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,18 +10,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Marker {
     private final Log log;
-    private final Platform platform;
     private final SharedChecks<Entry.Fence> checks;
     private final SharedChecks<Entry.Fence>.Check existence;
 
     private volatile Entry.@Nullable Fence gone;
-    private volatile @Nullable Sighting lastSighting;
 
-    /** When a read began that found the term's marker. */
-    private record Sighting(Entry.Fence term, long nanos) {}
-
-    Marker(Log log, Platform platform, SharedChecks<Entry.Fence> checks) {
-        this.platform = platform;
+    Marker(Log log, SharedChecks<Entry.Fence> checks) {
         this.log = log;
         this.checks = checks;
         this.existence = checks.newCheck(this::exists);
@@ -39,17 +31,9 @@ final class Marker {
         return term.equals(gone);
     }
 
-    /** Reads nothing. */
-    boolean wasSeenWithin(Entry.Fence term, Duration period) {
-        Sighting last = lastSighting;
-        return last != null && last.term().equals(term) && platform.nanoTime() - last.nanos() < period.toNanos();
-    }
-
     /** Asks the store, unless the marker is known to be gone. */
     boolean exists(Entry.Fence term) {
-        long startNanos = platform.nanoTime();
         if (!isGone(term) && log.markers().exists(term.term())) {
-            lastSighting = new Sighting(term, startNanos);
             return true;
         }
         gone = term;

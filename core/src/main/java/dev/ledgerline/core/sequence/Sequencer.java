@@ -63,7 +63,7 @@ public final class Sequencer {
             boolean isCondemned) {
         this.log = log;
         this.head = head;
-        this.check = new WriteCheck(storage, log, head, fence, start.slot(), isCondemned);
+        this.check = new WriteCheck(storage, log, head, fence, LogCheck.lastOf(start), isCondemned);
         this.leadership = leadership;
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);

@@ -66,6 +66,11 @@ public final class Takeover {
         }
     }
 
+    /** Begins an empty log with a term that writes no more, unless another process has begun it. */
+    public void beginVacant() {
+        head.fences().writeVacant(TableState.BLANK, 0);
+    }
+
     /** Waits for an {@link #inherit} that is under way. */
     public void awaitInheritance() {
         LockWaits.await(inheriting, "taking the table over");

@@ -6,7 +6,6 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -15,26 +14,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * but its reply. So the marker is read after it. The checks for damage run beside both. Thread-safe.
  */
 final class WriteCheck {
-    /**
-     * A restore by hand can undo a whole term, and the term in its place gets the same names. A remote store would let this
-     * one overwrite that one's slots, so a sequencer that has been away for longer looks before it writes.
-     */
-    private static final Duration LONGEST_ABSENCE = Duration.ofSeconds(1);
-
     private final boolean isRemote;
     private final Log log;
     private final Head head;
     private final LogCheck check;
     private final Marker marker;
     private final Entry.Fence term;
-    private final long fenceSlot;
+    private final SlotId fence;
     private final boolean isCondemned;
     private final SharedChecks<SlotId> shared;
 
     /** What {@link #lookForDamage} asks, hedged so that the slowest of them seldom outlasts the write. */
     private final List<SharedChecks<SlotId>.Check> soundness;
 
-    WriteCheck(Storage storage, Log log, Head head, Entry.Fence term, long fenceSlot, boolean isCondemned) {
+    WriteCheck(Storage storage, Log log, Head head, Entry.Fence term, SlotId fence, boolean isCondemned) {
         this.isCondemned = isCondemned;
         this.isRemote = storage.store().isRemote();
         this.log = log;
@@ -42,12 +35,13 @@ final class WriteCheck {
         this.check = head.check();
         this.marker = head.marker();
         this.term = term;
-        this.fenceSlot = fenceSlot;
+        this.fence = fence;
         this.shared = new SharedChecks<>(storage.platform());
         this.soundness = List.of(
                 shared.newCheck(slot -> log.binding().isKept()),
                 shared.newCheck(log::holds),
-                shared.newCheck(slot -> log.isStored(Math.max(fenceSlot, slot.number() - 1))),
+                shared.newCheck(slot -> log.isStored(Math.max(fence.number(), slot.number() - 1))),
+                shared.newCheck(slot -> !log.terms().isReplaced(term.ordinal())),
                 shared.newCheck(slot -> marker.isOfLastTerm(term)));
     }
 
@@ -64,7 +58,7 @@ final class WriteCheck {
             }
             return false;
         }
-        return (isRemote && marker.wasSeenWithin(term, LONGEST_ABSENCE)) || check.requireBase(confirmed);
+        return isRemote || check.requireBase(confirmed);
     }
 
     /**
@@ -114,8 +108,14 @@ final class WriteCheck {
                 () -> check.requireBase(confirmed),
                 () -> {
                     // A restore by hand spares a slot that lands between its listing and its deletes.
-                    if (confirmed.number() > fenceSlot) {
+                    if (confirmed.number() > fence.number()) {
                         check.requireBase(new SlotId(confirmed.number() - 1, null));
+                    }
+                },
+                () -> {
+                    // A copy by hand that overwrites the fence spares this term's slots, but hides them from a replay.
+                    if (log.terms().isReplaced(term.ordinal())) {
+                        check.require(fence);
                     }
                 },
                 () -> marker.isOfLastTerm(term));

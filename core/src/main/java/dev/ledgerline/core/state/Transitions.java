@@ -105,7 +105,7 @@ public final class Transitions {
                         ? Stream.of(SlotName.ofFence(fence.ordinal()))
                         : Stream.empty())
                 .findFirst()
-                .orElse(new SlotName(state.termOrdinal(), slot.number()))
+                .orElse(new SlotName(state.termOrdinal(), state.chain().newest().term(), slot.number()))
                 .objectName();
     }
 

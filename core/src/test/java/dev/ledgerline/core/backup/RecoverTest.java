@@ -59,6 +59,16 @@ class RecoverTest {
     }
 
     @Test
+    void everySlotThatIsWrittenWithoutAConditionNamesItsTerm() {
+        node.recover(REPLACE);
+
+        assertThat(site.names(Site.relative(node.info().logLocation()) + "/log/"))
+                .filteredOn(name -> !name.endsWith("/fence") && !name.endsWith("/000000000000"))
+                .isNotEmpty()
+                .allMatch(name -> name.matches(".*/log/t0{11}1_0{12}_[0-9a-f]{16}/[0-9]{12}"));
+    }
+
+    @Test
     void theTableNeedsNeitherTheBackupNorItsOldFolderAndGoesOn() {
         long version = node.recover(REPLACE).table().version();
         site.remove("backups/");

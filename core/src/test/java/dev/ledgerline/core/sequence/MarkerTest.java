@@ -31,7 +31,7 @@ class MarkerTest {
             Binding.unpublished("t", Placement.inPlace("t")));
 
     private final SharedChecks<Entry.Fence> checks = new SharedChecks<>(clock);
-    private final Marker marker = new Marker(log, clock, checks);
+    private final Marker marker = new Marker(log, checks);
 
     @AfterEach
     void close() {

@@ -62,7 +62,7 @@ final class DurableLog {
             slot.entries().forEach(entry -> reader.accept(entry, nextSlot));
         }
 
-        nextSlotName = folder + new SlotName(ordinal, ++nextSlot).objectName();
+        nextSlotName = folder + new SlotName(ordinal, term, ++nextSlot).objectName();
         if (slot.entries().get(0) instanceof Entry.Sealed sealed) {
             assertThat(slot.term())
                     .as("the term of a seal, which is never void")
@@ -135,7 +135,7 @@ final class DurableLog {
             world.truth.count("slot kept without a marker");
             return slot;
         }
-        if (slot != null || durable(folder + new SlotName(ordinal, nextSlot + 1).objectName()) != null) {
+        if (slot != null || durable(folder + new SlotName(ordinal, term, nextSlot + 1).objectName()) != null) {
             world.truth.count("slot left out");
         }
         if (fence.entries().size() > 1) {
@@ -149,7 +149,7 @@ final class DurableLog {
         return nextSlotName == null
                 ? List.of()
                 : LongStream.range(nextSlot, nextSlot + Log.MAX_IN_FLIGHT)
-                        .mapToObj(slot -> folder + new SlotName(ordinal, slot).objectName())
+                        .mapToObj(slot -> folder + new SlotName(ordinal, term, slot).objectName())
                         .toList();
     }
 

@@ -28,7 +28,7 @@ class StoreRequestsTest {
     private record Cost(long requests, long listings, long roundTrips) {}
 
     @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
-    @CsvSource({"true,0,7,2", "true,5,7,3", "false,0,7,7", "false,5,7,7"})
+    @CsvSource({"true,0,7,2", "true,5,6,2", "false,0,7,7", "false,5,7,7"})
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));

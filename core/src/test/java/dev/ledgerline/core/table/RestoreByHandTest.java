@@ -9,6 +9,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.TableEndedException;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
@@ -16,6 +17,7 @@ import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -175,26 +177,107 @@ class RestoreByHandTest {
     @ParameterizedTest(name = "remote: {0}")
     @ValueSource(booleans = {false, true})
     void aTermThatWasUndoneOverwritesNoSlotOfTheOneInItsPlace(boolean remote) {
-        sequencerOfUndoneCommits(remote, 0);
-        Node undone = start("b");
-        TableFixture.takeOver(undone.table());
-        send(undone, "undone");
-        // The whole store goes back, or the term's milestone would stop the table at once.
-        MemoryStore objects = cluster.store.objects();
-        objects.delete(List.copyOf(objects.names()));
-        backup.names().forEach(name -> objects.create(name, ByteBuffer.wrap(backup.read(name))));
+        Node undone = sequencerOfATermAfterTheBackup(remote);
+        setWholeStoreBack();
         cluster.clock.advance(Duration.ofSeconds(1));
-        Node other = start("");
-        other.feedLink = cutOff -> new byte[0];
-        other.hearsPings = false;
-        other.append(2);
+        startCutOff().append(2);
         MemoryStore confirmed = cluster.store.durableObjects();
 
         assertThatThrownBy(() -> send(undone, "x")).hasMessageContaining("recover");
 
-        assertThat(cluster.objects("log/"))
-                .allSatisfy(
-                        name -> assertThat(cluster.store.objects().read(name)).isEqualTo(confirmed.read(name)));
+        assertHasSlotsOf(confirmed);
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void norDoesItsSlotThatWasUnderWay(boolean remote) {
+        Node undone = sequencerOfATermAfterTheBackup(remote);
+        AtomicReference<MemoryStore> confirmed = new AtomicReference<>();
+        undone.pauseAt(Kind.CREATE.of("log/"), () -> {
+            setWholeStoreBack();
+            startCutOff().append(3);
+            confirmed.set(cluster.store.durableObjects());
+        });
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> send(undone, "x"));
+
+        assertHasSlotsOf(confirmed.get());
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void lateSlotsOfAnUndoneTermArePassedOverAndCleanedUp(boolean remote) {
+        Node undone = sequencerOfATermAfterTheBackup(remote);
+        for (int i = 0; i < 40; i++) {
+            send(undone, "late-" + i);
+        }
+        MemoryStore before = cluster.store.durableObjects();
+        List<String> late = lackingIn(backup).stream()
+                .filter(name -> name.contains("/log/") && !name.endsWith("/fence"))
+                .toList();
+        setWholeStoreBack();
+        startCutOff().append(3);
+
+        late.forEach(name -> overwrite(name, before));
+
+        Node next = startCutOff();
+        next.assertCurrent();
+        next.append(2);
+        assertThat(next.table().verify().problems()).isEmpty();
+        for (int i = 0; i < 4; i++) {
+            cluster.clock.advance(Duration.ofDays(60));
+            next.table().checkpoint(false);
+            next.append(2);
+        }
+        next.ledger.clean();
+        assertThat(cluster.objects("log/")).doesNotContainAnyElementsOf(late);
+        startCutOff().assertCurrent();
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aProcessThatKnowsOnlyTheUndoneFenceDoesNotPassOverTheNewTerm(boolean remote) {
+        sequencerOfUndoneCommits(remote, 0);
+        Node follower = startCutOff();
+        TableLog followed = follower.table().log();
+        follower.assertCurrent();
+        TableFixture.takeOver(start("b").table());
+        assertThat(followed.log().terms().findLater()).isTrue();
+        setWholeStoreBack();
+        startCutOff().append(3);
+
+        assertStopped(follower::version);
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatLoadsALateRootOfTheUndoneTerm(boolean remote) {
+        sequencerOfATermAfterTheBackup(remote).table().checkpoint(false);
+        MemoryStore before = cluster.store.durableObjects();
+        List<String> late = lackingIn(backup).stream()
+                .filter(name -> !name.contains("/terms/") && !name.endsWith("/fence"))
+                .toList();
+        setWholeStoreBack();
+        startCutOff().append(1);
+
+        late.forEach(name -> overwrite(name, before));
+
+        assertStopped(startCutOff()::version);
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aTermWhoseFenceIsOverwrittenByACopyConfirmsNoMore(boolean remote) {
+        sequencerOfATermAfterTheBackup(remote);
+        MemoryStore later = cluster.store.durableObjects();
+        setWholeStoreBack();
+        Node serving = startCutOff();
+        serving.append(1);
+
+        later.names().forEach(name -> overwrite(name, later));
+
+        assertThatThrownBy(() -> send(serving, "x")).hasMessageContaining("recover");
+        assertStopped(startCutOff()::version);
     }
 
     @ParameterizedTest(name = "remote: {0}")
@@ -283,6 +366,40 @@ class RestoreByHandTest {
             send(serving, "undone-" + i);
         }
         return serving;
+    }
+
+    private Node sequencerOfATermAfterTheBackup(boolean remote) {
+        sequencerOfUndoneCommits(remote, 0);
+        Node undone = start("b");
+        TableFixture.takeOver(undone.table());
+        send(undone, "undone");
+        return undone;
+    }
+
+    /** With the catalog, where an undone term's milestone would stop the table at once. */
+    private void setWholeStoreBack() {
+        MemoryStore objects = cluster.store.objects();
+        objects.delete(List.copyOf(objects.names()));
+        backup.names().forEach(name -> overwrite(name, backup));
+    }
+
+    private void overwrite(String name, MemoryStore copy) {
+        cluster.store.objects().delete(List.of(name));
+        cluster.store.objects().create(name, ByteBuffer.wrap(copy.read(name)));
+    }
+
+    private void assertHasSlotsOf(MemoryStore copy) {
+        assertThat(copy.list(cluster.logFolder() + "log/", "", Integer.MAX_VALUE))
+                .isNotEmpty()
+                .allSatisfy(
+                        name -> assertThat(cluster.store.objects().read(name)).isEqualTo(copy.read(name)));
+    }
+
+    private Node startCutOff() {
+        Node node = start("");
+        node.feedLink = cutOff -> new byte[0];
+        node.hearsPings = false;
+        return node;
     }
 
     private Node start(String address) {

@@ -76,7 +76,7 @@ public final class TableFixture implements AutoCloseable {
     /** Where the log of the last table of {@link #NAME} lies in {@code store}, with a closing slash. */
     /** The name of a slot of a log's first term. */
     public static String firstTermSlot(long number) {
-        return new SlotName(0, number).objectName();
+        return new SlotName(0, 0, number).objectName();
     }
 
     /** The name that a slot has in the log's folder, or will have if the term goes on. */
