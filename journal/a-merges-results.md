@@ -70,3 +70,19 @@ Printing a line with word stores halved the time for JSON, which had been a tent
 
 The full checkpoint is bound by the processor, now that windows are indexed while the next is merged. A row takes 3.9 µs to merge and 3 µs to index.
 Deriving the new index from the old one, by dropping dead rows and renumbering, might save 2. Keeping the dead rows would make it a copy, but it exists to drop them.
+
+## Against release 0.3
+
+`bench job --warm-up 60s --duration 100s` at 60M files in a directory, alternately on a machine of their own. Each build ran under its own load generator, and the newer one pauses less.
+Every answer was right. In the last run of 6f5b23e7, the machine's processors waited 32 s for their host, against about 1 s in the others.
+
+| | 307fced9 | 6f5b23e7 |
+| --- | --- | --- |
+| Small plans, worst p99, ms | 357, 187, 140 | 19.7, 21.8, 103 |
+| Commits, p50, ms | 8.4, 12.2, 10.9 | 5.4, 6.2, 6.6 |
+| Commits, p99, ms | 111, 59, 149 | 20.7, 20.4, 46 |
+| Older version, p99, ms | 378, 334, 213 | 27, 28, 178 |
+| The last hour, p99, ms | 318, 188, 229 | 128, 128, 311 |
+| A day of 3M files, p50, ms | 659, 782, 607 | 572, 564, 460 |
+| Merge, s | 7.3, 7.5, 7.7 | 6.5, 7.6, 11.9 |
+| Peak RSS, MiB | 888, 886, 884 | 894, 889, 894 |
