@@ -81,7 +81,7 @@ public final class Head {
         this.audit = new Audit(log, history, check);
         SharedChecks<Entry.Fence> checks = new SharedChecks<>(platform);
         this.marker = new Marker(log, checks);
-        this.proofs = new ReadProofs(log, platform, checks, marker, this::peek);
+        this.proofs = new ReadProofs(log, checks, marker, this::peek);
         this.fences = new Fences(log, platform, check, this::lookNow);
         this.reader = new TailReader(storage, log, history, leadership, check, marker, setBack);
         this.watermark = new HighWatermark(

@@ -36,8 +36,8 @@ class StoreRequestsTest {
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
     @CsvSource({
-        "sequencer,true,0,4,1",
-        "follower,true,0,4,1",
+        "sequencer,true,0,8,1",
+        "follower,true,0,8,1",
         "follower,true,5,4,1",
         "sequencer,false,0,4,4",
         "follower,false,0,5,5",

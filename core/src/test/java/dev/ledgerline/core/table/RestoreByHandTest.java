@@ -77,7 +77,6 @@ class RestoreByHandTest {
         Node deposed = sequencerOfUndoneCommits(remote, 0);
         Table table = deposed.table();
         assertThat(table.log().current().version()).isEqualTo(5);
-        cluster.clock.advance(Duration.ofSeconds(remote ? 1 : 0));
         Node successor = start("b");
         TableFixture.takeOver(successor.table());
         send(successor, "later");
