@@ -90,3 +90,35 @@ On MinIO a sequencer sometimes began a new term in its first seconds, with no fa
 
 - A follower that had found an unconfirmed slot deleted the marker after 200 ms, or at once if the last version was two seconds old, even while the sequencer was answering. It now waits for one that answers.
 - A follower's first question, between two cold processes, can take more than 600 ms, and one miss made it give up. It now asks twice.
+
+## The details as built
+
+These checks are for when an object is lost or changed, a dropped table's folder is removed, a damaged table is replaced without a seal, or a backup is put back by hand.
+
+Each slot has a **stamp**: its term, and the running digest of the log before it. Beside a slot's write, the sequencer checks that the last confirmed slot has its stamp, that the one
+before it and the catalog's record exist, and that no fence follows its own or has replaced it. In a directory it checks that stamp before the write too.
+A store that is set back gives an undone term's ordinal out again, but not its random number, which is in its slots' names. Listings pass over its late slots, and cleanup deletes them.
+
+1. **A lost fence or seal revives no term.** Its marker is gone too.
+2. **A fence that has left out a confirmed slot is damage,** as when the rest of a copy arrives after it. Every replay looks for that.
+3. **Nothing is answered from a table that has ended.** Whoever publishes the next record first condemns the log, and then deletes its markers. A takeover creates its marker
+   and then looks whether the log is condemned. If so, its term also asks the catalog for every read and slot.
+4. **A read is not older than its arrival.** It finds the marker afterwards, so the term was in force when it arrived.
+5. **An absent slot is not simply taken for the end.** Either the sequencer names its last slot and its marker exists, or the reader lists the later slots and the
+   newest root. If those show a hole, it loads the table from a root behind it, or answers `corrupt`.
+6. **Two histories are never spliced.** A replay checks each slot's digest, a process that follows the log checks the stamp of the slot that it goes on from, and
+   a root is loaded only if the log has its slot or a later one that fits.
+7. **A process that misses a slot which it has seen stops the table.** Unless cleanup has passed that slot, it answers `corrupt`, and leaves a notice, `lost/<slot>`.
+   It then deletes every marker. An end that no sequencer with a marker vouches for is believed only after a look for notices and a **roll call**:
+   the coordinators under `_catalog/_coordinators/` get a second to name their last slots. A takeover does both after creating its marker.
+   The table goes on when the slot is back, or when `recover` replaces it.
+8. **A late delete reaches no other table.** No log's prefix and no table's location is used twice, and a delete names its object.
+
+Nothing inside a folder shows that a copy of it lacks its last slots. So the catalog keeps a **milestone** for each log: a confirmed slot with its stamp.
+The sequencer records one before its first commit, twice a second while the log moves, and when it resigns. Loading, takeovers and audits treat it like a notice.
+A commit that the rest of a copy overwrites therefore stops the table, since its term has a milestone.
+
+The **audit** does what needs a listing, every 2 s while the log moves, and otherwise every 10 s or less often. One that fell due while the table slept runs before the next request. The sequencer lists the slots since the newest root
+and since its last audit, and what lies behind the end. If it finds a hole, it first writes a root, so that a recovery has the commits behind it.
+
+Files with foreign names are passed over. So are the slots, roots and floors that a log of format 2 got late from an earlier log in its folder; such a slot counts as a fence.

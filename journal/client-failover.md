@@ -59,3 +59,45 @@ that threw halfway would then have committed the first half. The client closes t
 Files come in any order, so an offset cannot resume a plan. Hashes of the paths already returned would be small, but a
 collision would drop a file silently. The client keeps the paths themselves in a list, which costs an append for each file, and
 makes a set of them only after a break. That is bounded at 100,000 for a plain plan, and by its size for a split.
+
+## The details as built
+
+### Choosing a coordinator
+
+- **One URL is enough.** After two seconds a client also uses the store's other coordinators, unless it was built with `discover(false)`. It learns them only if its URL is the one that
+  its coordinator advertises, so it never goes around a proxy. A learned address must have the same scheme, and gets the token only once it has answered as that process.
+- **One that is not ready is avoided** while another can serve.
+- **A quiet client keeps to one**, its home, and needs one connection. The home is drawn at random, and again every one to three minutes, so
+  a crowd spreads evenly and returns to a coordinator that was restarted.
+- **A busy client spreads.** Beyond two requests a second, or one at a time, each goes to the coordinator with the fewest of this client's in flight.
+- **A busy sequencer is spared** while another can serve. It must sequence more than twice its share of all commits, and at least
+  500 a second divided by the number of other coordinators. So one of two is never spared, nor are sequencers that are spread evenly.
+
+For a minute after its last request, a client asks the coordinators that it uses for `/health` whenever they have been silent for 1.5 s.
+A writer that commits every few seconds thus leaves a frozen one within 2.6 s, and its next commit finds a connection open.
+
+### Leaving one
+
+A request has no time limit, since a full checkpoint or a large commit may rightly take minutes.
+The client watches the coordinator instead:
+
+| A coordinator that | Is noticed by | The request |
+| --- | --- | --- |
+| is dead | a refused or broken connection | goes to another at once |
+| answers `busy` | the answer | goes to another at once. When all have refused, it waits for `Retry-After` and a random pause of up to 0.8 s |
+| is frozen or cut off | 0.3 s of silence, and then 1 s with no answer to `/health` (10 s if there is no other) | is aborted, and goes to another |
+| has lost its store | `/health` says so | is aborted, if there is another |
+| is slow | no answer within three times the usual wait, and at least 50 ms for a read or 1 s for a commit of up to 256 KiB in memory | is sent to another as well, and the first answer counts |
+
+Such a coordinator is then avoided until it answers a probe promptly, so no caller's request is spent on finding out.
+A client sends at most one such probe for each request of its own, so idle clients add little to an overload.
+While a request waits at a silent coordinator and all others count as down, each of those is also asked for `/health`, once a second at most.
+
+About one request in ten may be sent twice for being slow, so an overloaded cluster gets few copies. A copy does not count against that if it is
+answered quickly, if the first coordinator is already avoided, or if the request has waited ten times too long.
+
+A coordinator that has answered `busy` in the last two seconds, and still holds other requests of this client, counts as overloaded. Every copy and
+every repeat that goes to it comes out of that one in ten, and the other repeats wait. To give up on a call, interrupt its thread. The client then closes
+the connection, and the coordinator drops the request if it is still queued.
+
+Creates, alterations, drops, restores and openings of merges carry a key too, so they are repeated in the same way.

@@ -89,3 +89,50 @@ We guessed that the checkpoint was the only obstacle. Running the readers showed
 
 An export of 2M files with 40 columns and `--memory 256MiB` wrote 21 parts in 90 s on a busy machine, with a peak RSS
 of 217 MiB.
+
+## The details as built
+
+### Import
+
+| in Delta | in Ledgerline |
+| --- | --- |
+| classic, multi-part and V2 checkpoints | the newest whole one is read; a half-written one is passed over |
+| log compactions | read where the commits themselves are gone |
+| paths | URL-decoded once |
+| statistics, as JSON or as structs | kept, except as listed below |
+| column mapping | kept in the fields' `metadata`; actions and conditions use the display names |
+| a file with a deletion vector | copied to the table's folder without the deleted rows, as `NAME.<id>.parquet` |
+| unexpired removals | removal records, dated at the first import |
+| `delta.deletedFileRetentionDuration` | `retention` |
+| a timestamp partition value without an offset | read in the zone that `--writer-time-zone` names. An hour that occurs twice is its first occurrence, as in Spark |
+| constraints, invariants, `VARCHAR` lengths, defaults, generated and identity columns, `delta.appendOnly` | not applied to new rows. The import names each one, so that your writers can take it over |
+| history, the change data feed, row ids, clustering, streaming writers' `txn` ids, other table properties | not carried over |
+
+Some writers get certain statistics wrong, and a log does not say reliably who wrote it. These are left out or widened,
+which costs pruning and never rows:
+
+| statistic | becomes |
+| --- | --- |
+| the maximum of a `float` or `double`, which may ignore NaN | left out |
+| a `decimal` bound that may have passed through a `double`: of over 15 digits, or at a scale over 22 | left out, or widened by the greatest rounding error |
+| a `binary` bound, a `timestamp` bound without an offset, anything malformed | left out |
+| a `timestamp` bound before 1973, whose offset may have lost its seconds | widened by a minute |
+| the null count of an array or a map | left out |
+| a null count that equals the number of records, in a file without any bounds | left out, since Polars can count too many |
+| in a table with an array or a map, the null count of a column named like a part of one, such as `key` or `value` | left out, since delta-rs overwrites it |
+| a string maximum that ends in U+FFFD, with which older writers mark a cut | shortened by that mark, since an emoji sorts above it |
+
+If `verify --data` finds false statistics in imported files, pause the table's writers and run the import with
+`--mend-statistics`. That applies these rules to the imported files again, and leaves out statistics that contradict each
+other, as one version that changes no row. It works on a table with commits of its own, and does not read the
+Delta log.
+
+### An export's statistics
+
+An export leaves out statistics that contradict each other, `binary` bounds
+and a maximum of NaN. If a file lacks the minimum, the maximum or the null count of one of its first 32 columns, it loses
+all its minimums, all its maximums or both, because delta-rs would otherwise drop its rows from filters on that column.
+
+A committed bound need not be a value of its file, so all statistics say `"tightBounds":false`. Spark ignores that when it
+answers `MIN` and `MAX` from bounds, so a file loses its maximums unless its footer confirms its bounds for integers, floats
+and dates. So does one file in each part of the checkpoint.

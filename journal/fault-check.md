@@ -2,7 +2,7 @@
 
 The simulation shares the product's code and its picture of a fault. A second opinion has to come from something that
 knows only the manual, and that meets real sockets, disks and clocks. The module `check` is that
-([docs/checking.md](../docs/checking.md)). Its author did not read the product's source.
+([verification/check/README.md](../verification/check/README.md)). Its author did not read the product's source.
 
 ## Design
 
@@ -368,7 +368,7 @@ dies during a preview holds that lane for 10 µs a row, and idle bitmaps keep up
 
 To tell the product from its shared cores, three more runs were made on f932711 with new seeds (81001 to 81003), each on ten cores of an otherwise idle machine. With 100,000 files and partitions, on a directory and on MinIO,
 no wait passed 2.1 s, and the wipe of all three cost 1.6 s. With 2M files, 12 of 3,340 waits passed 3 s, up to 5.9; 476dd16 had four such, up to 6.5. The five that the report lists are plans, and the local disk was at its cap.
-So the longer waits of commits probably came from the shared cores. Those of plans on the larger table remain, and were not traced. [Checking](../docs/checking.md#results) has the table.
+So the longer waits of commits probably came from the shared cores. Those of plans on the larger table remain, and were not traced. [Checking](../verification/check/README.md#results) has the table.
 
 ## A merge that outlives its version
 
@@ -415,7 +415,7 @@ statistics for plans that ask for them 26%. A few thousand scattered files touch
 
 These are single runs of commit d28654a. The cluster, the store (on tmpfs) and the clients shared ten
 cores, on a machine whose other cores were partly busy. In the last row, each coordinator had four more of its own. In the first two rows, a simulation took one of the ten.
-500 new seeds of the [simulation](../docs/protocols.md#testing-these-arguments) passed on d28654a.
+500 new seeds of the [simulation](../docs/testing.md#faults) passed on d28654a.
 
 | `check/run local` with | Faults | Requests | Longest wait | Peak memory | Promises kept |
 | --- | --- | --- | --- | --- | --- |

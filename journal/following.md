@@ -82,3 +82,57 @@ to 136 to 156, and the maximum of a dozen plans from about 400 to 185 to 265. Re
 
 It ran 3,950 seeds as of d08aa01, 1,200 as of 69b2d75 and 4,650 as of 922b84c, with no failure. With the read between two writes removed, it fails at seed 6. With a write that began before the question
 taken as proof, its first 50 seeds passed, and `FeedRacesTest` fails.
+
+## The details as built
+
+### When a follower takes over
+
+A table's **heir** is the first ready member in the table's order, other than its sequencer. It takes over at once when the sequencer asks it to, as on SIGTERM, or when
+it and one more member miss the sequencer. That takes a refused connection, or a silence of twice that peer's longest lately, from 0.3 to 1 s. The others' requests
+wait for the heir's answer and then go on from its fence. Where that fails, as with only two coordinators, each decides alone:
+
+- At once, if the table has no sequencer, if the last one resigned on SIGTERM, or if the log names its own address.
+- At its first write, or else after five minutes, if the process at the log's address is on another store or does not lead
+  that term. If that process refuses the token or cannot read the request, the log must also stand still for 250 ms.
+- At its first write, if the sequencer has an older format. A coordinator of that format cannot read the new fence, so it
+  refuses the table from then on, and never takes over without deleting the marker.
+- If the sequencer refuses the connection, is silent for a second or reports that its store is, and the log then stands
+  still for 250 ms, or has done so at the end of that silence.
+- Even while the log moves, if a write is waiting, a third coordinator still answers, and the sequencer misses one more
+  ping. It may be hearing requests whose replies are lost. The sequencer must have answered this coordinator before, or
+  else have been reached by nobody within a second. Coordinators find each other, and note whom they have reached, in
+  the small objects under `witnesses/`.
+- Within 3 s of losing a sequencer, if its successor leaves two questions unanswered for 250 ms each and nobody else has reached that. Each
+  coordinator does so once for each loss, and not if it has led meanwhile.
+
+A sequencer that leaves a ping waiting but answers other calls is not silent, and a coordinator that has stood still itself
+pings again before it blames another. Coordinators that cannot reach each other
+do not take a busy table back and forth: one that reaches nobody, or that has never heard from a sequencer which others
+reach, answers `busy` or `outcome_unknown`, and its clients move on. It also complains to the sequencer. One that gets
+a complaint, and reaches no other coordinator, resigns and leaves the table alone for 2 s. So two coordinators are enough to
+replace a sequencer whose replies are lost.
+
+A ping fails if the coordinator has lost its whole store. Otherwise its answer tells for which tables the store fails, and
+only those are taken over. It also names the calls that have been under way for 2 s. A call that goes unnamed for 5 s was lost,
+and ends like one whose connection broke.
+
+Coordinators also watch the sequencer without waiting for a write: four times a second on a table that is in use, and
+otherwise every 5 s until it sleeps. Unprompted, they depose one that they have never reached only after five minutes, unless it is the first that they find. On S3 the
+followers of a busy table also search for a few idempotency keys, so that a successor has those filters at hand.
+
+### Probing
+
+One probe, which began after they arrived, serves all the requests that are waiting.
+
+1. It reads the new slots: in a directory until one is absent, and on S3 those that a listing names. If there are 32 or more, it goes on
+   from the newest root, provided that lies as far ahead and can be read. So does a takeover.
+2. It makes the last slot durable, and those that it records as unconfirmed. In a directory, a file is visible before its
+   folder is synced, and a file server that restarts meanwhile takes it back, so the slot is read again afterwards.
+3. In a directory it is done if it has reached the slot that the sequencer named, and the marker exists. Otherwise it looks for a hole, and reads the **floor**. If the floor has passed the slot that it started from, an absent slot may be one that cleanup
+   freed, and a present one a late write into the gap. It then loads the table again from the newest root.
+4. The last slot is in the log if its term's marker still exists. Otherwise the next fence tells.
+5. On S3 the probe may have seen that slot before its sequencer has. It waits until the sequencer, a later slot or a milestone confirms it.
+   If the sequencer does not answer and the log stands still for a second, it deletes the marker instead.
+
+A command that is given `--store` and may not write waits 1.2 s in the place of that delete. A sequencer gives no word while a slot has been in flight for a second.
+If it finds neither a marker nor the next fence, it answers `busy`, unless a milestone confirms the last slot.

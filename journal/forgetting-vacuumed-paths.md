@@ -38,3 +38,40 @@ A dropped tombstone stays in the store until cleanup's floor has passed it, whic
 | Start to first plan, s | 1.47; 1.46 | 8.0; 2.6 | 2.39; 2.52 | |
 
 The old table's long tails were the benchmark's own: it counted a million objects during the run, and sent its requests late. Pair 4 is without that.
+
+## The details as built
+
+Vacuum takes expired removal records, leaves out the paths that are live or were removed again later, and logs a
+**claim** on the rest. The sequencer checks both conditions again as it accepts the claim, marks the versions that list
+those files as expired whatever the retention becomes, and from then on refuses to add a claimed path. Files are deleted
+only after that. The claim is dropped only by the vacuum that made it, and only if no other has joined in.
+
+A delete that the store did not answer may land at any later time. So if a batch of deletes succeeded only on a retry,
+vacuum claims those paths, 1,000 at most, for good before it drops the claim on the rest. If a batch fails, the whole claim
+is left for the next vacuum, which joins in, and leaves out whatever is live or in a removal record. A file that the store
+refuses to delete holds up no other, and vacuum ends with `forbidden`.
+
+A file that the store dates after its removal may be a new one under the old name, so vacuum only lists it in a note (see
+below). One that arrives while vacuum deletes cannot be spared. So before the claim is dropped, the deleted paths enter a
+**tombstone**. The sequencer adds such a path only if the store has its file, or it lies under the imported root.
+Tombstones and lasting claims have a second copy, from which whoever meets damage puts the first back.
+
+Vacuum **forgets** the tombstones that are over a day old, but for the newest 100,000 paths, and any of which both copies are lost. Of them all the table keeps
+only the lowest and highest path, and a slot F that was the log's newest at some moment after their last delete was answered. The sequencer looks for the file of each add between those paths,
+unless the commit states a `storedAfter` beyond F. No clock is needed, since at a commit's turn each delete of one of its paths is in one of these states:
+
+| The delete | What keeps the path out |
+| --- | --- |
+| may still land | a claim, and no claim is ever forgotten |
+| was answered, and has a tombstone | a look that began after the tombstone was logged |
+| was answered, and is forgotten | a look that began after the range and F covered it. Or the writer saw a slot after F before it stored the file, which is thus younger than the delete |
+
+`append`, `optimize` and Spark's tasks list their files in notes, `_staging/write-<milliseconds>-<id>`, before storing them.
+The notes are deleted after the commit. Vacuum claims the paths of day-old notes that are neither live nor in a removal record, and keeps
+that claim for good. So either the writer's commit comes first and the sequencer refuses the claim, or the claim comes
+first and it refuses the commit. The day only spares slow writers; nothing rests on it. Each such claim takes in the
+finished ones before it, so commits probe one run however often this happens.
+
+A versioned bucket that is set back forgets claims, but gets no deleted object back. So the sequencer keeps **witnesses** there, each named by a version, and vacuum
+deletes those of the versions that it gives up before it deletes files. Versions before the oldest witness count as expired. If none is left,
+the table is loaded only if it has at most 10,000 files and they are all there; otherwise it needs `recover`.

@@ -84,3 +84,58 @@ themselves, one for every checkpoint or small compaction, and about ten new bitm
 | **Show the run while its slot is written** | Chosen. A PUT takes longer than a GET, nobody waits, and only speed depends on it |
 
 Followers ask the sequencer about 50 times a second while a checkpoint or a small compaction is due.
+
+## The details as built
+
+### The scheduler
+
+A process sends its calls to S3 through one scheduler. Each call has a class, and waiting calls go in this order.
+
+| class | is | starts while fewer calls than this are in flight | deadline |
+| --- | --- | --- | --- |
+| log | writes of slots, and the small reads that find the log's end | 128 | 3 s |
+| foreground | what a request or a command waits for, including checkpoints and copies of small runs, such as a merge's results | 80 | 2 min |
+| fill ahead | copies of larger runs to the local disk | 48 | 30 s |
+| upkeep | compaction and cleanup | 48 | 2 min |
+
+Each call holds a thread, so a small `--memory` allows fewer: 48, 30 and 18 at 256 MiB.
+
+**Shares.** One table's log holds at most twice as many calls as are free. Hedges stay out of the top quarter. So does a table whose log
+has had no answer for 150 ms, but for one call, and after half a second the classes of other tables divide what it leaves. The last
+place is for calls outside all tables.
+
+**Hedging.** Reads, listings and uploads of the first two classes are sent again if they take longer than 95% of recent
+ones, up to three times. The log's writes are sent again sooner, at a quarter more than their median. The first answer counts. Calls of more than 1 MiB are sent once. The budget for hedges is
+5% of the answered calls plus five a second, and a store that
+answers nothing earns none. The log's writes have a budget of their own, with 12 a second. A hedged write that is refused reads the object, since it may have met its twin.
+
+**Pacing.** The last two classes share a budget of bytes, which starts at 64 MiB a second and grows by a quarter for each second that
+work waits for it. It is halved when the log's calls take twice their usual time, down to 4 MiB a second. That floor rises
+while the backlog lasts. Workers do not call the log, and are not paced.
+
+Amazon allows a prefix 3,500 writes a second, and counts each deleted key as one. So a process deletes at most 2,000 keys a second from a bucket,
+and a vacuum of a million files takes over eight minutes. Each second in which a write is throttled halves that rate, down to 125. It regains 50 a second.
+
+### The block cache
+
+Ranged reads of S3 go through the local disk in blocks of 256 KiB. Sequential readers get up to 8 MiB fetched ahead of them, in
+parallel, and a process keeps the parts that it uploaded. With no room for blocks, reads go straight to S3 and are much slower.
+
+A plan fetches what it lacks with up to 64 requests at once. A run of up to 4 MiB comes whole, in one round. A larger one takes
+three: footers, indexes, then paths or statistics.
+
+For reads of older versions, a process also keeps the slots and the bitmaps of dead rows that it has seen. The oldest go first
+once they take a sixteenth of `--spill-cap`, or number about 50,000 with 1 GiB of memory.
+
+A coordinator compares the runs that it should hold with those that it has. It copies what is missing to the byte, in requests of up to 1 MiB.
+
+| runs | what is copied | when |
+| --- | --- | --- |
+| live runs | the heads of their indexes; then paths, filters and footers; then the indexes, column by column; then keys | smallest first, as far as `--spill-cap` has room |
+| the results of open merges | the same, and the indexed columns of a run of up to 4 MiB | as they are handed in |
+| a compaction's output of 16,384 rows or more | the same | before it is adopted. The sequencer waits for up to half a second, plus 10 s for each million rows |
+| a smaller output, or a checkpoint's | all of it | while the slot that adopts it is being written. The sequencer waits for nobody |
+| runs of idempotency keys | filters and footers | after the live runs, so that a takeover need not fetch them |
+
+A directory needs neither the scheduler nor the block cache, since the kernel does their work. A coordinator reads the live runs' paths once, so that the
+page cache holds them, unless they would fill half of `--spill-cap`.

@@ -54,3 +54,20 @@ but its check allowed whatever any machine's clock would allow. Against the true
 
 Two wrong clocks still end a period early, and a directory on the coordinator's own machine has no second clock. A
 sequencer with a fast clock still dates commits in the future, which delays vacuum until that date.
+
+## The details as built
+
+Retention is a span of time, so some clock must measure it. Ledgerline uses two: the coordinator's and the store's. A
+commit is dated by the later of them. Versions, removal records, idempotency keys and writers' notes expire only when the
+earlier of them has passed the end of their period. So one wrong clock can lengthen a period, but shortens it by two
+seconds at most, since S3 tells whole seconds.
+
+A process can stand still after it has dated a commit. So before anything counts as expired, the store's own date of the commit's
+slot must be as old, unless the table has been copied since.
+
+The store's time is the `Date` of an S3 reply, or the modification time of a new file in a directory, read every ten minutes
+for each table. A local directory has the coordinator's own clock, and a read-only one has none.
+
+A step of either clock under a running process counts for nothing, unless it brings that clock to the other's time. The process
+counts on monotonically, and logs a warning. If the new time is the right one, restart it. Leases, idle merges and the horizon use
+monotonic time alone.

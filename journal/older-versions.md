@@ -69,3 +69,15 @@ That table's retired runs had 64,000 rows at most. Larger ones have no index on 
 Taking the floor from the newest state meant asking what a replay does if cleanup overtakes it and a paused coordinator's fence lands in a freed slot.
 In the place of a commit, the chain of versions breaks and the replay fails. But in the place of a table's creation, the replay kept the state of the dropped table before it,
 and stopped there if that table's version was high enough. The old code had the same hole, since it read the floor only before the replay. A replay now ends only in the table that it was asked for.
+
+## The details as built
+
+A read of an older version also needs the newest state, since a drop, a vacuum or a shorter retention may have ended it.
+It takes the floor from that state, and may use a root's name and copies of slots that the process has kept. Every root is
+true, and a replay that meets a freed slot, or a late fence in the place of a commit, fails. It then starts again from what
+the store lists. A version that was made within the retention period cannot have expired, so only an earlier one costs a
+search for the commit that replaced it.
+
+Replays, and the unfolded commits of the versions being planned, share an allowance of about a tenth of the heap: three
+replays at once in 1 GiB. Others wait in order, and get `busy` after 10 s. A plan that goes on as a stream keeps its
+version's commits, which the tail's bound limits, outside that allowance.

@@ -34,3 +34,66 @@ I wrote some forty small Delta logs by hand, and read each with delta-rs 1.5 (th
 | Name such files by absolute URI, which Polars cannot open | Polars prunes by the path before it opens anything, so a filter could still lose rows |
 | Copy the files into the right folders | An export would cost as much as the data |
 | Turn column mapping on, with unchanged names | Chosen. Polars refuses it today, and a reader that supports it cannot rely on paths. delta-rs's Arrow reader refuses it too, though it would have been right |
+
+## The details as built
+
+### Files that are refused
+
+Ledgerline finds a file's columns by name, in any letter case. Iceberg goes by Parquet field id if the file has any, and
+otherwise by exact name. So before it sends a page of a plan, the coordinator reads the footers of that page's files, and
+refuses the plan, naming the file and the column, if the two would differ. This concerns files that you committed
+yourself or imported. Ledgerline's own files have the table's ids, and `append --register` refuses others.
+
+| A file has | The plan is |
+| --- | --- |
+| no ids, and the table's spelling of its names | served |
+| the table's ids | served |
+| other ids, ids on only some columns, or a name in another letter case | refused. `append` the file, which copies its rows, and then remove it |
+| a column of another type than the table's, unless it is a narrower number of the same kind | refused if the scan uses that column, with the same remedy |
+| Spark's legacy calendar, and statistics that do not rule out a date before 1582 or a timestamp before 1900 | the same |
+| another id on a member of an array or a map, or a repeated field that is not marked as a list | the same |
+| timestamps in milliseconds; a `string` stored as binary, or the reverse; binary of a fixed length | the same for Java clients, and served to PyIceberg |
+| an INT96 timestamp, Spark's default, before 1677 or after 2262. Where committed bounds leave that open, the coordinator reads the column | the same for PyIceberg, and served to Java clients |
+| a partition column with another value than was committed. Where the footer leaves that open, as for floating point, the coordinator reads the column | refused if the scan uses that column |
+| such an open column that is boolean, or has a `DELTA` encoding, Brotli or Hadoop's LZ4 | the same for PyIceberg, and served to Java clients unless a partition value is NaN |
+| decimals stored as bytes, unless by parquet-mr, Arrow 4.0 or later, parquet-rs, delta-rs or DuckDB. Other writers have given them false bounds | refused if the scan filters on that column |
+| a row group whose footer falsely counts only nulls in a column, as Polars can write it | refused if the scan filters on that column |
+| a categorical column that is null throughout a row group | refused if PyIceberg filters on it with `IS NULL`, for which pyarrow skips those rows |
+
+`verify --data` lists these files, except those that are refused for their ids, for
+missing statistics or for row groups of nulls.
+
+The check costs one ranged read for each file that the coordinator has not checked lately, so coordinators need to read an imported
+table's `root`. It skips a file whose `stats` have `numRecords` and `"conforms":true`. That is believed, and says that the file has the table's field ids,
+types and partition values, no other column, and a true footer. Ledgerline's writers and the catalog's appends set it.
+
+### Readers that go by position
+
+Iceberg's generic (`IcebergGenerics`), Arrow and Flink readers ignore a table's name mapping, and take the columns of a
+file without field ids by position. Where that would give a wrong value for a column that the scan selects or filters on,
+the scan fails. Spark 4.1 and PyIceberg apply the mapping, and read all of these files.
+
+| In a file without ids, the column | Such a reader | Remedy |
+| --- | --- | --- |
+| is at the table's position for it, or is past the file's last column and not in the file | reads it | |
+| is out of order, or is at or after a gap, such as the partition column that Delta leaves out | fails | copy the file's rows with `append`, and remove the file |
+| holds a struct, or has a column mapping id other than its position | fails | the same |
+
+No Java client names its engine, so what becomes of such a file depends on what the client sends.
+
+| The request | Comes from | The file is | A reader by position fails with |
+| --- | --- | --- | --- |
+| names a snapshot and ignores letter case | Spark 4.1; Flink with time travel or a stream's first scan; the others with both options set | served with an empty delete file that only Spark can apply | `Cannot find required field for ID 0`, or from the Arrow reader `Cannot read files that require applying delete files` |
+| has the catalog property `header.Ledgerline-Name-Mapping=true` | a Spark that the first row does not cover | the same | the same |
+| is any other | the three readers by default; Spark with `spark.sql.caseSensitive`; Spark before 4.1 | refused | a message that names the file |
+
+To learn which file lies behind an error of the first row, read `table@VERSION` without time travel.
+
+Flink fails on these files even where it has the name mapping, since its requests do not show that.
+
+The empty delete file changes no result in Spark, but it has costs:
+
+- Spark opens the files to answer `count(*)` if the table has any such file, and tests each of their rows. On 20M rows, that
+  took 0.3 s of processor time for a count, and added up to half to a sum.
+- The coordinator writes two small files to the table's `_ledgerline/iceberg/` when a plan first needs them. Spark's
+  executors must be able to read them, even if all data files lie under an imported `root`.

@@ -84,3 +84,42 @@ Plans on a directory miss the aim by a little. Two are refused for each that is 
 Commits miss the aim where the processor is their limit. Two are refused for each that is served, and a refused body of 30 KB must still be read. On two cores, the network threads went from 0.05 to 0.27 of a core,
 and the collector's from 0.13 to 0.43. Reading refused bodies in larger pieces might save a part of the first. It was not tried, since every stalled connection would hold the larger buffer.
 Why the plain plans at 256 MiB left a fifth of their cores idle is not known.
+
+## The details as built
+
+Each kind of work has a lane: a fixed number of places and a bounded queue, both sized from `--memory`. A request
+that waits, or whose client is slow, holds no thread. Tables take turns in a queue, and so do a table's clients. A full
+queue refuses whoever has the most in it. No table can keep the others out of a lane: while one holds all places of a small
+lane, another gets one more. No one shape of condition can take more than half of `reads`.
+
+| Lane | Work | Longest wait |
+| --- | --- | --- |
+| `reads` | small plans and look-ups | 10 s |
+| `commits` | writes of up to 512 KiB, and handles | 10 s |
+| `peers` | writes passed on by other coordinators | 10 s |
+| `followers` | other coordinators' questions for the end of a log | 10 s |
+| `loans`, `fills` | their reads of this coordinator's disk, for requests and for background work | 10 s |
+| `tasks` | merge tasks, checks of their handles, splits of plans, and Iceberg's requests | 60 s |
+| `streams` | replies past 2 MiB (less with little memory), and reads that found no memory at first | 60 s |
+| `uploads` | larger bodies of actions; in a burst, all over 64 KiB | 60 s |
+| `heavy` | opening and committing merges, splitting, restores, very long conditions | 60 s |
+| `upkeep` | checkpoints, verification and vacuum on request | 60 s |
+
+A request is dropped unstarted if, by its turn, its `Ledgerline-Timeout-Ms` has passed, or it has waited half a second
+and its client has closed the connection. A lane serves each client's requests in order for as long as nobody gives up, so a burst costs only time.
+Once three requests within two seconds have been dropped or refused, the lane is overloaded, and `ledgerline_lane_overloaded` is 1.
+It then serves each client's newest request first, and `reads` and `commits` refuse what has waited 1 s. This ends when the queue is empty,
+or when two seconds pass in which the lane starts more than two requests for each that it loses.
+
+In a burst, bodies of actions wait in their sockets until their turn, so a greedy client cannot fill the memory that others' commits need.
+
+A client gets 60 s for each 64 KiB that it sends or reads. When others wait for its place or its buffer, it gets 2 s.
+Then its connection is closed: an upload has written nothing, and a plan lacks its end line. Its place goes to the
+newest request in the queue, since those that came with it may be stalled too.
+
+A coordinator takes about 4,000 connections at 256 MiB and 25,000 at 1 GiB, half as many with TLS, and at most half of
+`ulimit -n`. At the limit it closes idle ones. It holds 1,500 requests at once at 256 MiB and 8,900 at 1 GiB, at most three quarters of them
+on one route, and answers `busy` beyond that. On S3 these figures are a tenth to a quarter lower. Those that wait for changes count too, until their clients disconnect. `/health`, `/metrics` and pings pass through no lane.
+
+Clients ask for `/health` between their requests: 3,000 quiet writers send about 1,700 such requests a second in all.
+Idle workers cost a sequencer little, since another coordinator asks it for tasks at most ten times a second while it has none.

@@ -14,8 +14,8 @@ And a copy that brings a deposed sequencer's marker back let it serve old versio
 | --- | --- |
 | One listing that shows the last slot, the marker and any later fence | One request, but it costs twelve GETs on Amazon and walks a folder on MinIO. Not built |
 | Leave the look to the sequencer, before it answers | The look must still follow the read's arrival, so it saves no time, and a quick question becomes a slow one. Not built |
-| Marker, slot, next fence and next catalog record, for every read | Needs no timer. But each check is up to 100 GETs a second, so 16 coordinators would pass S3's 5,500 for a prefix. Chosen for directories |
-| **Marker and slot for every read, the other two once a second** | Chosen for S3. A marker then misleads only if its term ends, unknown to its sequencer, and is copied back within that second. Release 0.3 looked for neither |
+| **Marker, slot, next fence and next catalog record, for every read** | Chosen. It needs no timer. Each check is up to 100 GETs a second, so 16 busy coordinators come near S3's 5,500 for the log's prefix |
+| Marker and slot for every read, the other two once a second | Built first for S3. But a marker that was copied back within that second gave stale reads. Ended by "Look for a later term and catalog record with every read" |
 
 The look at the slot begins after the sequencer's answer, about a millisecond after the marker's.
 
@@ -36,6 +36,6 @@ this then put its next slot over a confirmed one, since that PUT has no conditio
 
 | option | verdict |
 | --- | --- |
-| The term's number in the names | Complete. But a copy of another history would then overwrite only the fence, so every read would have to check that too |
+| **The term's number in the names** | Complete, and [chosen in the end](writing-a-slot.md). A copy of another history then overwrites only the fence, so that must be checked too |
 | A conditional PUT after a pause | Costs no time, but brings MinIO's [lock](bugs/half-sent-slot-locks-minio.md) back for quiet tables |
-| **Check the last slot first, unless the marker was seen within a second** | Chosen. The first commit after a second without reads or writes takes one more GET. A PUT that is already under way can still do the harm, and the manual says so |
+| Check the last slot first, unless the marker was seen within a second | Built first. A PUT that was already under way could still do the harm |

@@ -55,7 +55,7 @@ inlines less, gives up on methods of more than 20,000 nodes, and gets only very 
 ## What was taken back
 
 **The optimising compiler and the 104 MiB heap were taken back** (`a388134`). They fitted the main job, but not the
-[fault check](../docs/checking.md). Under it, peak RSS reached 258 MiB, and on two million files a coordinator died of
+[fault check](../verification/check/README.md). Under it, peak RSS reached 258 MiB, and on two million files a coordinator died of
 `OutOfMemoryError` just after it took over. The heap is 117 MiB again, with the first compiler only.
 
 The parallel collector stays, except on S3 (`fcec389`). There it took peak RSS to 260 MiB, where the serial one had given

@@ -55,3 +55,12 @@ be faster, but it would be a second JSON parser to keep right. Jackson stayed, s
 - `1e999999999` is a valid JSON number, and rescaling it would build a billion digits. The exponent is clamped first.
 - A partition column missing from `partitionValues` is refused. Taking it for null would hide the file from every query
   on that column. Delta's readers do take it for null, so the import fills it in.
+
+## The details as built
+
+Lines are parsed straight into columns, on several cores for a large upload, below plans and small commits in priority.
+The result is one run of adds and one of removes. A run of up to 256 KiB travels inside the log.
+
+A small commit reserves only the memory that it uses. A large one waits, for up to a minute, for a quarter of the
+commits' share of the budget, and then gets `busy`. While it waits it holds none of that share. What outgrows its memory is sorted and spilled under `--local-dir` in
+the run format, and merged at the end. A path that is named twice in different spills is refused by name, without a line.

@@ -120,3 +120,39 @@ a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b
 - Where Spark cannot narrow a rewrite, as with `NOT MATCHED BY SOURCE`, any append that its condition does not rule out stops it.
 - The check comes after the tasks, so a refused statement has done its work.
 - The guard on collected rows keeps most of its machinery, about 950 lines. The spellings took 840 lines with them, and the rule and its settings brought 650.
+
+## The details as built
+
+1. A statement is one transaction. It does what its SQL says, on one version, or fails with `conflict` and commits nothing.
+2. It conflicts by the rules of a merge: an append meanwhile counts as coming afterwards, and an overwrite keeps it.
+   With `isolation` set to `serializable`, appends conflict too.
+3. A statement may state a `readVersion`. The files that it reads or replaces are then checked as serializable from that version.
+4. A checkpoint, cache or RDD that Spark traces to the target begins the transaction at its version. Appends since then stop a `MERGE`,
+   `UPDATE` or `DELETE` that would rewrite them, but no plain upsert. They stop an `INSERT` of rows that may be there because the target lacked
+   them, as after an outer or anti join, unless those are the batch of its `foreachBatch`.
+5. A frame that the program made after it collected rows of the target may rest on that read, and so may a `NOT IN (…)` list on a collected
+   column. Its statement is refused if it could undo or double a later write. Other literals, files and other tables are plain values.
+
+`readVersion` takes the place of 4 and 5, and its value `none` says that the statement's rows are plain values. A plain upsert is a `MERGE`
+with `INSERT`, without `DELETE` or `BY SOURCE`, whose source holds one version of the target. Time travel is no read of the target.
+
+| To set | For a table | For a write | For a session, until `RESET` |
+| --- | --- | --- | --- |
+| `isolation`: `serializable` or `default` | `TBLPROPERTIES (isolation = …)` | `.option("isolation", …)`, `INSERT INTO t WITH (isolation = …)` | `SET spark.ledgerline.isolation = …` |
+| `readVersion`: a number or `none` | | `.option("readVersion", …)`, `INSERT INTO t WITH (readVersion = …)` | `SET spark.ledgerline.readVersion.TABLE = …` |
+
+Spark gives `MERGE`, `UPDATE`, `DELETE` and `mergeInto` no options, so they take the session's. A setting that names no table is refused. A job of several statements:
+
+```python
+version = spark.sql("SHOW TBLPROPERTIES ledger.shipments ('currentVersion')").first().value
+spark.read.option("versionAsOf", version).table("ledger.shipments").write.parquet(folder)
+spark.read.parquet(folder).write.option("readVersion", version).mode("overwrite").saveAsTable("ledger.shipments")
+```
+
+Under rule 5:
+
+- Any read whose rows may have left Spark counts, even PySpark's `.rdd`, an `explain()` or a `cache()`. `show`, `count` and writes do not.
+- Others' writes count until the program repeats the read after a refusal, or runs `REFRESH TABLE` after one. So a loop beside other writers must retry.
+- The application's own changes count until it repeats the read, but for its earlier merges and overwrites from such frames.
+- Rule 2 holds for a plain append of keys that the program found absent: another's append of them counts as coming afterwards. Others' merges stop
+  the first append after the read. With `serializable`, any insert since the read stops every one.

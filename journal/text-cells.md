@@ -82,3 +82,22 @@ Compression goes by the name's ending, since the first bytes of zlib are also th
 
 A new table cannot know that `80331` is a postcode, or that `46357` is a spreadsheet's date. Amounts such as `$9.50` and `12 kg` are refused, since they would sort as text, but only for a few units:
 a rule for any word after a number would refuse house numbers such as `12 A`. All of the others are stored unchanged, and the command prints the types.
+
+## The details as built
+
+`--date-format` takes `epoch-seconds`, `epoch-millis`, `epoch-micros`, `epoch-nanos`, or a pattern of Java's `DateTimeFormatter` such as `dd/MM/yyyy`, which takes the place of `1.12.2026`.
+In a pattern, `yy` reads 2000 to 2039, and `yy{1950}` 1950 to 2049. `z` and `VV` refuse a name with several meanings (`BST`, `CST`, `IST`, `PST`) and a time that the clocks skip or repeat.
+
+Other rows can get a number refused, but never change its value. JSON's own numbers ignore the options.
+
+| text | in a column of numbers |
+| --- | --- |
+| `12,5`, `1.234,5` | has a decimal comma. Comma-separated files and JSON need `--decimal-comma` |
+| `1.250` | is 1.25, but refused if the file has decimal commas, or semicolons and no clear point such as `12.5` |
+| `1,250` | is 1.25 if its column has a clear comma such as `12,5` and the file no clear point; otherwise refused |
+| `1.000`, `1,000`, `+4712345678` | is refused for whole numbers |
+| `01067` | is refused. `--zero-padded` reads it, and the plus above |
+| `1.23457E+11`, `12E3` | is refused except in `float` and `double`, since a spreadsheet may have dropped digits. `1e5` is read |
+| `9007199254740993` | is refused in a `double`, which would change it |
+
+`--decimal-point` or `--decimal-comma` ends all doubt about marks. Unattended jobs on files with semicolons should pass one.

@@ -65,7 +65,7 @@ and 11.4 s. A thread dump showed the successor writing fences, of which each tab
 Two checks that shared ten cores, at a load average of 115, each had waits of over 30 s. In one, a commit's reply was lost as all coordinators were killed, and
 the feed answered for its version only after the 30 s of retention. So the record was incomplete, which the judge reports as a version that nobody saw.
 
-**Runs on a quiet machine** [The manual](../../docs/checking.md#results) has the latest five, which kept the 3 s. So did four at `48e0772b` (2.0 to 2.2 s). Of three at `bccbddbb`,
+**Runs on a quiet machine** [The manual](../../verification/check/README.md#results) has the latest five, which kept the 3 s. So did four at `48e0772b` (2.0 to 2.2 s). Of three at `bccbddbb`,
 seed 70107 had 2.9 s, 91077 had 2.0 s, and 91002 failed with 6.5 s. There a coordinator had been
 isolated for 5 s. For about 20 s its watch and its feed then failed with "catching up with the log for 10 s", while the others were killed and
 made mute in turn. That was before the sixth fix.

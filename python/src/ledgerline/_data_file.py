@@ -14,7 +14,7 @@ from ._values import micros_of, value_of
 from .errors import BadRequestError, CorruptError, SchemaError
 from .records import DataFile
 
-_REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/rows.md says."
+_REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/input-files.md says."
 
 
 def read(file: DataFile, location: str, columns: Sequence[Column], partition_by: Sequence[str]) -> pa.Table:

@@ -7,7 +7,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what the running statement's commit is checked against, by the rule in docs/engines.md.
+ * Decides what the running statement's commit is checked against, by the rule in docs/spark.md.
  *
  * <p>The transaction begins at the oldest version that the statement's rows rest on: one that it scans, one that the
  * program states, or one that Spark's lineage shows behind a checkpoint or an RDD. The coordinator checks the commits
