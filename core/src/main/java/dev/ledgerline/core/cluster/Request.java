@@ -158,10 +158,11 @@ public sealed interface Request {
         }
     }
 
-    record CommitMerge(RunId id, CommitOptions stated) implements Request {
+    record CommitMerge(
+            RunId id, CommitOptions stated, @Nullable Long gathered) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            return Answer.of(leader.merges().commit(id, stated));
+            return Answer.of(leader.merges().commit(id, stated, gathered));
         }
     }
 

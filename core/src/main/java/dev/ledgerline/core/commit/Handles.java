@@ -82,6 +82,11 @@ public final class Handles {
         readPaths(storage, runs, what, (entry, run) -> {});
     }
 
+    public static LedgerlineException namedTwice(String what, EntryCursor entry) {
+        return LedgerlineException.badRequest(
+                what + " names the path " + entry.path() + " twice. Nothing was written.");
+    }
+
     /**
      * A name may enter the log only once. An inline run is cheap to give a new one; for the others see
      * {@link SingleUse}.
@@ -108,8 +113,7 @@ public final class Handles {
             KeyMerge paths = new KeyMerge(storage.openWhole(runs), bytes);
             while (paths.advance()) {
                 if (paths.sameAsPrevious()) {
-                    throw LedgerlineException.badRequest(
-                            what + " names the path " + paths.cursor().path() + " twice. Nothing was written.");
+                    throw namedTwice(what, paths.cursor());
                 }
                 check.accept(paths.cursor(), paths.source());
             }

@@ -42,6 +42,7 @@ public final class ReadCheck {
     private final boolean serializable;
     private final List<Planned> planned = new ArrayList<>();
     private long checkedVersion;
+    private long checkedSlot;
     private @Nullable String conflict;
 
     /** @param moved planned files that a commit has since rearranged into others */
@@ -130,12 +131,13 @@ public final class ReadCheck {
         Set<Planned> intact = planned.stream()
                 .filter(files -> isIntact(files, state.files()))
                 .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
-        table.versions().forEach(state, checkedVersion, state.version(), commit -> {
+        table.versions().forEach(state, checkedVersion, state.version(), checkedSlot, commit -> {
             if (conflict == null) {
                 conflict = examine(commit, intact);
             }
             checkedVersion = commit.version();
         });
+        checkedSlot = state.slot();
     }
 
     /** @throws LedgerlineException {@code conflict} if {@code write} may not follow {@code state} */

@@ -29,7 +29,9 @@ public enum Envelope {
     FLOOR('F'),
     DEAD_ROWS('D'),
     MERGE_PLAN('P'),
-    TASK_RESULT('T'),
+    TASK_RESULT('V'),
+    /** A task's change without its look-ups, which is only read. */
+    BARE_RESULT('T'),
     /** A compaction's job in formats 1 and 2. */
     KEY_SET('Y'),
     KEY_ROWS('Z'),

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -40,12 +39,6 @@ public final class Leases {
             missing = tasks;
             activeMillis = nowMillis;
         }
-    }
-
-    /** The tasks that were listed as having a result. */
-    public synchronized IntStream finished() {
-        Set<Integer> lacking = Set.copyOf(missing);
-        return IntStream.range(0, grantedMillis.length).filter(task -> !lacking.contains(task));
     }
 
     /** A task that nobody holds. */

@@ -2,6 +2,7 @@ package dev.ledgerline.core.merge;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cache.RecentObjects;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.Duplicates;
@@ -70,13 +71,15 @@ public final class MergeObjects {
     }
 
     /** The store decides between racing results: the first counts. */
-    public void writeResult(int task, Change result) {
+    public void writeResult(int task, TaskResult handedIn) {
+        Change result = handedIn.change();
         // The runs that were handed in are used up even if the task keeps a copy of them.
         SingleUse.reserveForTask(storage, result, id, task);
         Change stored =
                 new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
         try {
-            Envelope.TASK_RESULT.create(storage.store(), id.objectName(RESULT + task), stored);
+            Envelope.TASK_RESULT.create(
+                    storage.store(), id.objectName(RESULT + task), new TaskResult(stored, handedIn.findings()));
         } catch (LedgerlineException e) {
             throw new LedgerlineException(
                     ErrorCode.OUTCOME_UNKNOWN,
@@ -85,18 +88,76 @@ public final class MergeObjects {
         }
     }
 
+    /** Reads by name, which no cache answers. */
     public Change result(int task) {
-        Change result = find(task);
+        return required(task, read(task));
+    }
+
+    /** Like {@link #result}, and leaves a copy for the commit. */
+    public Change resultAhead(int task) {
+        return required(task, recall(task));
+    }
+
+    private Change required(int task, @Nullable TaskResult result) {
         if (result == null) {
             throw CorruptException.missing(id.objectName(RESULT + task));
         }
-        return result;
+        return result.change();
     }
 
-    /** Reads by name, which no cache answers. */
+    private @Nullable TaskResult read(int task) {
+        String name = id.objectName(RESULT + task);
+        byte[] bytes = storage.store().read(name);
+        return bytes == null ? null : decode(name, bytes);
+    }
+
+    private static TaskResult decode(String name, byte[] bytes) {
+        return Envelope.kindOf(bytes) == Envelope.BARE_RESULT
+                ? TaskResult.of(Envelope.BARE_RESULT.open(name, bytes, Change.class))
+                : Envelope.TASK_RESULT.open(name, bytes, TaskResult.class);
+    }
+
+    private record ResultKey(Store store, RunId merge, int task) {}
+
+    /** A directory shows an object before it is durable, so there a result may have been lost, and replaced by another. */
     @Nullable
-    Change find(int task) {
-        return Envelope.TASK_RESULT.read(storage.store(), id.objectName(RESULT + task), Change.class);
+    TaskResult recall(int task) {
+        RecentObjects copies = storage.recent();
+        if (copies == null || !storage.store().isRemote()) {
+            return read(task);
+        }
+        String name = id.objectName(RESULT + task);
+        ResultKey key = new ResultKey(storage.store(), id, task);
+        byte[] bytes = copies.get(key);
+        if (bytes == null || !Envelope.TASK_RESULT.isIntact(bytes)) {
+            bytes = storage.store().read(name);
+            if (bytes == null) {
+                return null;
+            }
+            copies.put(key, bytes);
+        }
+        return decode(name, bytes);
+    }
+
+    /** Returns the number under which all results have been stored as one. */
+    long writeGathered(TaskResult all) {
+        long number = storage.platform().randomLong();
+        Envelope.TASK_RESULT.create(storage.store(), gatheredName(number), all);
+        return number;
+    }
+
+    /** Null if it is lost or damaged, since the results can be gathered again. */
+    @Nullable
+    TaskResult gathered(long number) {
+        try {
+            return Envelope.TASK_RESULT.read(storage.store(), gatheredName(number), TaskResult.class);
+        } catch (CorruptException e) {
+            return null;
+        }
+    }
+
+    private String gatheredName(long number) {
+        return id.objectName("gathered-" + Long.toHexString(number));
     }
 
     public List<Integer> missingTasks(int tasks) {

@@ -35,7 +35,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,10 +136,11 @@ public final class MergeTracker {
         });
     }
 
-    public long commit(RunId id, CommitOptions stated) {
+    /** @param gathered what {@link Results#gatherForSequencer} returned */
+    public long commit(RunId id, CommitOptions stated, @Nullable Long gathered) {
         TableState state = stateFor(id);
         Optional<Entry.MergeOpened> open = state.merge(id);
-        return open.isPresent() ? watch(open.get()).commit(stated) : requireCommitted(state, id);
+        return open.isPresent() ? watch(open.get()).commit(stated, gathered) : requireCommitted(state, id);
     }
 
     /** A task of the oldest merge that has one for a worker. */
@@ -160,19 +160,17 @@ public final class MergeTracker {
     }
 
     /**
-     * Keeps each open merge's conflict check and look-ups up to date, as far as memory allows, so that its commit is quick.
+     * Keeps each open merge's conflict check up to date, as far as memory allows, so that its commit is quick.
      * Expires idle ones. Damage to one merge is thrown only once the others have been tended.
-     *
-     * @param isAtHand whether a run of a result can be read without asking the store
      */
-    public void tend(Predicate<RunId> isAtHand) {
+    public void tend() {
         TableState state = table.head().peek();
         boolean leads = table.head().leads(state);
         watches.keySet().removeIf(id -> !leads || state.merge(id).isEmpty());
         CorruptException damage = null;
         for (Entry.MergeOpened merge : leads ? state.merges() : List.<Entry.MergeOpened>of()) {
             try {
-                tend(state, merge, isAtHand);
+                tend(state, merge);
             } catch (CorruptException e) {
                 damage = e;
             }
@@ -182,14 +180,14 @@ public final class MergeTracker {
         }
     }
 
-    private void tend(TableState state, Entry.MergeOpened merge, Predicate<RunId> isAtHand) {
+    private void tend(TableState state, Entry.MergeOpened merge) {
         Watch watch = watch(merge);
         watch.listResults();
         if (watch.isIdle()) {
             LOG.info("Abandoning merge {} of {}, which has been idle for {}", merge.id(), table.name(), MAX_IDLE);
             abandon(state.id(), merge.id());
         } else {
-            watch.follow(isAtHand);
+            watch.follow();
         }
     }
 
@@ -230,9 +228,9 @@ public final class MergeTracker {
         private final IdleNotes notes;
         private final Lock checking = table.storage().platform().newLock();
 
-        // Written under the lock. These are kept between their uses only while the table's are within their bound.
+        // Written under the lock. It is kept between its uses only while the table's are within their bound.
         private volatile @Nullable ReadCheck readCheck;
-        private @Nullable Results results;
+
         private volatile long checkBytes;
         private long conditionBytes;
 
@@ -272,7 +270,7 @@ public final class MergeTracker {
             }
         }
 
-        void follow(Predicate<RunId> isAtHand) {
+        void follow() {
             if (checking.tryLock()) {
                 whileChecking(() -> {
                     TableState state = table.head().peek();
@@ -283,28 +281,22 @@ public final class MergeTracker {
                     }
                     return withReadCheck(state, check -> {
                         check.advance(state);
-                        takeInResults(isAtHand);
                         return 0;
                     });
                 });
             }
         }
 
-        /** One merge's damaged result must not keep the others from being tended. Its commit reports it. */
-        private void takeInResults(Predicate<RunId> isAtHand) {
-            try {
-                results().advance(leases.finished(), isAtHand);
-            } catch (LedgerlineException e) {
-                LOG.debug("Leaving the results of merge {} to its commit: {}", merge.id(), e.detail());
-            }
+        private TaskResult allResults(@Nullable Long gathered) {
+            Results results = new Results(table);
+            TaskResult stored = gathered == null ? null : objects.gathered(gathered);
+            TaskResult all = stored == null ? results.gather(merge, List.of()) : stored;
+            // Runs that come from now on are compared with them, perhaps in the sequencer's turn.
+            results.fetch(all.change().runs().toList());
+            return all;
         }
 
-        private Results results() {
-            results = results == null ? new Results(table, objects, merge.tasks()) : results;
-            return results;
-        }
-
-        long commit(CommitOptions stated) {
+        long commit(CommitOptions stated, @Nullable Long gathered) {
             LockWaits.await(checking, "checking or committing this merge");
             return whileChecking(() -> {
                 TableState state = table.current();
@@ -312,7 +304,7 @@ public final class MergeTracker {
                     return requireCommitted(state, merge.id());
                 }
                 ReadCheck.requireSameColumns(state, merge.readVersion());
-                Results.Whole whole = results().finish(state.version());
+                TaskResult whole = allResults(gathered);
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = stated.withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
@@ -344,11 +336,10 @@ public final class MergeTracker {
         private void settle() {
             ReadCheck check = readCheck;
             if (check != null) {
-                checkBytes = conditionBytes + check.retainedBytes() + (results == null ? 0 : results.retainedBytes());
+                checkBytes = conditionBytes + check.retainedBytes();
             }
             if (check == null || !mayKeepCheck()) {
                 readCheck = null;
-                results = null;
             }
         }
 

@@ -2,144 +2,163 @@ package dev.ledgerline.core.merge;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.Handles;
-import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.memory.Loan;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
+import dev.ledgerline.core.snapshot.FoundRows;
+import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Resolution;
+import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads one merge's results and looks their paths up as they come in, so that its commit is left with the last few.
- * Results that are waiting share a pass over the table's runs. Not thread-safe.
+ * Looks the paths of a merge's results up where its requests arrive, which leaves the sequencer only the newest runs to ask.
+ *
+ * <p>A task's removes lie in its own range of paths, so they are looked up as they are handed in. Its adds may lie anywhere,
+ * so all tasks' share one pass at the commit, which also finds a path that two of them name. Thread-safe.
  */
-final class Results {
-    /** A reference to a run, with its share of the result. */
-    private static final int RUN_BYTES = 200;
+public final class Results {
+    private static final Logger LOG = LoggerFactory.getLogger(Results.class);
 
-    /** An inline run keeps what has been decoded from it. */
-    private static final int BYTES_PER_INLINE_BYTE = 3;
+    /** Dozens of results are read at once. */
+    private static final long MOST_FOUND_BYTES_OF_TASK = 256 << 10;
 
     private final TableLog table;
     private final Storage storage;
-    private final MergeObjects objects;
-    private final @Nullable Change[] byTask;
 
-    /** The tasks that {@link #findings} covers. */
-    private final BitSet lookedUp = new BitSet();
-
-    private Findings findings = Findings.NONE;
-
-    /** All results as one change, and where its paths were found. */
-    record Whole(Change change, Findings findings) {}
-
-    Results(TableLog table, MergeObjects objects, int tasks) {
+    public Results(TableLog table) {
         this.table = table;
         this.storage = table.storage();
-        this.objects = objects;
-        this.byTask = new Change[tasks];
     }
 
-    /** Looks up the results of those {@code finished} tasks whose runs are at hand. */
-    void advance(IntStream finished, Predicate<RunId> isAtHand) {
-        read(finished.filter(task -> byTask[task] == null));
-        lookUp(waiting()
-                .filter(task -> resultOf(task).runs().allMatch(run -> run.isInline() || isAtHand.test(run.id()))));
-    }
-
-    /** Refuses the commit if a task lacks a result, or if two results name one path. */
-    Whole finish(long currentVersion) {
-        // A directory shows an object before it is durable, so a result may have been lost, and replaced by another.
-        read(tasks().filter(task -> byTask[task] == null || !storage.store().isRemote()));
-        requireAll(currentVersion);
-        Change change = concat(tasks());
-        // Hundreds of runs would otherwise be fetched one after another, as a pass meets them.
-        List<RunRef> runs = storage.runs().isCached() ? change.runs().toList() : List.of();
-        storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
-                .fetchEntries(runs.get(i)));
-        Resolution.sideBySide(storage, () -> requireDistinct(change.adds()), () -> lookUp(waiting()));
-        Resolution all = new Resolution(storage, change);
-        all.assume(findings);
-        if (!all.eachRemoveEndsItsOwnRow(table.head().peek().files())) {
-            requireDistinct(change.runs().toList());
+    /** One task's result, with the rows that it removes. After any trouble, those are left to the commit. */
+    public TaskResult lookUp(Change result) {
+        if (result.removes().isEmpty()) {
+            return TaskResult.of(result);
         }
-        return new Whole(change, findings);
+        try {
+            PathSet removes = PathSet.of(storage, result.removes());
+            List<RunRef> runs = storedRuns().toList();
+            Findings findings = storage.resources().cores().inTurn(Effort.bulk(), () -> {
+                removes.search(runs);
+                return Findings.of(FoundRows.NONE, removes.knownIn(runs));
+            });
+            return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null);
+        } catch (LedgerlineException e) {
+            LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
+            return TaskResult.of(result);
+        }
     }
 
-    long retainedBytes() {
-        return findings.bytes()
-                + (long) Long.BYTES * byTask.length
-                + Stream.of(byTask)
-                        .filter(Objects::nonNull)
-                        .flatMap(Change::runs)
-                        .mapToLong(run -> RUN_BYTES + (run.isInline() ? BYTES_PER_INLINE_BYTE * run.bytes() : 0))
-                        .sum();
+    /**
+     * Stores all results as one, for whichever sequencer commits them, and returns the number of that object. It decides
+     * nothing: null leaves all to the sequencer, as does any trouble.
+     */
+    public @Nullable Long gatherForSequencer(Entry.MergeOpened merge) {
+        try {
+            List<RunRef> claims = table.head().peek().layout().claims().stream()
+                    .map(Claim::ref)
+                    .toList();
+            return new MergeObjects(storage, merge.id()).writeGathered(gather(merge, claims));
+        } catch (LedgerlineException e) {
+            LOG.debug("Leaving the results of merge {} to the sequencer: {}", merge.id(), e.detail());
+            return null;
+        }
     }
 
-    private void read(IntStream wanted) {
-        int[] tasks = wanted.toArray();
-        @Nullable Change[] stored = new Change[tasks.length];
-        storage.resources().cores().forEachBlocking(tasks.length, i -> stored[i] = objects.find(tasks[i]));
-        for (int i = 0; i < tasks.length; i++) {
-            if (lookedUp.get(tasks[i]) && !resultOf(tasks[i]).equals(stored[i])) {
-                lookedUp.clear();
-                findings = Findings.NONE;
+    /**
+     * All results as one. Refuses the commit if a task lacks a result, or if two results name one path.
+     *
+     * @param records runs beside those of the files, in which the adds are looked up too
+     */
+    TaskResult gather(Entry.MergeOpened merge, List<RunRef> records) {
+        FoundRows.Union removed = new FoundRows.Union();
+        Change change = readAll(merge, removed);
+        try (Loan rows = storage.resources().cache().newLoan()) {
+            FoundRows removes = removed.finish();
+            rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
+            Resolution all = new Resolution(storage, change);
+            fetch(change.adds());
+            all.assume(Findings.of(findDistinct(change.adds(), records), removes));
+            Snapshot files = table.head().peek().files();
+            if (all.removes().probesLeft(files) > 0) {
+                fetch(change.removes());
             }
-            byTask[tasks[i]] = stored[i];
+            if (!all.eachRemoveEndsItsOwnRow(files)) {
+                fetch(change.removes());
+                Handles.requireDistinctPaths(storage, change.runs().toList(), "The merge");
+            }
+            List<RunRef> runs =
+                    Stream.concat(files.refs().stream(), records.stream()).toList();
+            return new TaskResult(
+                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)));
         }
     }
 
-    /** The earlier results catch up with the runs that have come since, so that all have asked the same ones. */
-    private void lookUp(IntStream wanted) {
-        int[] tasks = wanted.toArray();
-        if (tasks.length == 0) {
-            return;
+    /** Hundreds of runs would otherwise be fetched one after another, as a pass meets them. */
+    void fetch(List<RunRef> runs) {
+        if (storage.runs().isCached()) {
+            storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
+                    .fetchEntries(runs.get(i)));
         }
-        List<RunRef> runs = table.head().peek().files().refs().stream()
-                .filter(run -> !run.isInline())
+    }
+
+    private Change readAll(Entry.MergeOpened merge, FoundRows.Union removed) {
+        MergeObjects objects = new MergeObjects(storage, merge.id());
+        @Nullable Change[] byTask = new Change[merge.tasks()];
+        storage.fetchSideBySide(byTask.length, task -> {
+            TaskResult result = objects.recall(task);
+            if (result != null) {
+                byTask[task] = result.change();
+                if (!result.change().removes().isEmpty()) {
+                    removed.add(
+                            result.findings() == null
+                                    ? FoundRows.NONE
+                                    : result.findings().ofRemoves());
+                }
+            }
+        });
+        List<Integer> missing = IntStream.range(0, byTask.length)
+                .filter(task -> byTask[task] == null)
+                .boxed()
                 .toList();
-        Resolution earlier = new Resolution(storage, concat(lookedUp.stream()));
-        earlier.assume(findings);
-        findings = earlier.findIn(runs).and(new Resolution(storage, concat(IntStream.of(tasks))).findIn(runs));
-        IntStream.of(tasks).forEach(lookedUp::set);
-    }
-
-    private void requireDistinct(List<RunRef> runs) {
-        Handles.requireDistinctPaths(storage, runs, "The merge");
-    }
-
-    private void requireAll(long currentVersion) {
-        List<Integer> missing =
-                tasks().filter(task -> byTask[task] == null).boxed().toList();
         if (!missing.isEmpty()) {
             throw LedgerlineException.conflict(
                     missing.size() + " of the merge's " + byTask.length + " tasks have no result yet, such as "
                             + missing.subList(0, Math.min(10, missing.size())) + ". Nothing was written.",
-                    currentVersion);
+                    table.head().peek().version());
         }
+        return Change.concat(Stream.of(byTask).map(Objects::requireNonNull).toList());
     }
 
-    private IntStream tasks() {
-        return IntStream.range(0, byTask.length);
+    private FoundRows findDistinct(List<RunRef> adds, List<RunRef> records) {
+        List<RunRef> runs = Stream.concat(storedRuns(), records.stream()).toList();
+        List<List<MaskedRun>> slices = Slices.of(storage, adds);
+        FoundRows.Union found = new FoundRows.Union();
+        storage.resources().cores().forEachBlocking(slices.size(), i -> {
+            PathSet paths = new PathSet(storage, slices.get(i));
+            paths.searchInOnePass(runs, repeated -> {
+                throw Handles.namedTwice("The merge", repeated);
+            });
+            found.add(paths.knownIn(runs));
+        });
+        return found.finish();
     }
 
-    private IntStream waiting() {
-        return tasks().filter(task -> byTask[task] != null && !lookedUp.get(task));
-    }
-
-    private Change concat(IntStream tasks) {
-        return Change.concat(tasks.mapToObj(this::resultOf).toList());
-    }
-
-    private Change resultOf(int task) {
-        return Objects.requireNonNull(byTask[task]);
+    private Stream<RunRef> storedRuns() {
+        return table.head().peek().files().refs().stream().filter(run -> !run.isInline());
     }
 }

@@ -178,11 +178,6 @@ public final class RunKeeper {
         return small.hasEntries(run) || large.hasEntries(run);
     }
 
-    /** Whether the paths of a run among the results of open merges can be read without a request. For any thread. */
-    public boolean hasResult(RunId run) {
-        return !isCached || results.hasEntries(run);
-    }
-
     /** The rows, dead or alive, of the runs whose paths or indexes have yet to be fetched, or found no room. */
     public long coldRows(TableState state) {
         Set<RunId> lacking = Stream.concat(small.lacking(), large.lacking())

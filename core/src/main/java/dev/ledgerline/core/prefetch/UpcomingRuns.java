@@ -117,7 +117,9 @@ final class UpcomingRuns {
                 .filter(task -> !known.containsKey(task))
                 .toList();
         Change[] read = new Change[fresh.size()];
-        storage.resources().cores().forEachBlocking(read.length, i -> read[i] = stored(objects.result(fresh.get(i))));
+        storage.resources()
+                .cores()
+                .forEachBlocking(read.length, i -> read[i] = stored(objects.resultAhead(fresh.get(i))));
         IntStream.range(0, read.length).forEach(i -> known.put(fresh.get(i), read[i]));
     }
 

@@ -203,17 +203,27 @@ public final class Versions {
 
     /** The slot that holds {@code version}, which must not have been cleaned up. */
     public Slot slotOf(TableState head, long version) {
+        return slotOf(head, version, 0);
+    }
+
+    private Slot slotOf(TableState head, long version, long earliestSlot) {
         TableState kept = kept(head);
         if (kept.firstSlot() > head.firstSlot()
                 && version <= kept.upkeep().cleanup().floorVersion()) {
             throw gone("Version " + version, head);
         }
-        return log.require(SlotSearch.firstReaching(log, kept.firstSlot(), head.slot(), Slot::version, version));
+        return log.require(SlotSearch.firstReaching(
+                log, Math.max(earliestSlot, kept.firstSlot()), head.slot(), Slot::version, version));
     }
 
     /** Hands over the commits after version {@code after}, up to version {@code last}, in order. */
     public void forEach(TableState head, long after, long last, Consumer<Entry.Commit> reader) {
-        forEachWhile(head, after, last, commit -> {
+        forEach(head, after, last, 0, reader);
+    }
+
+    /** The same for a caller who knows that none lies before {@code earliestSlot}, which spares a search of the whole log. */
+    public void forEach(TableState head, long after, long last, long earliestSlot, Consumer<Entry.Commit> reader) {
+        forEachWhile(head, after, last, earliestSlot, commit -> {
             reader.accept(commit);
             return true;
         });
@@ -221,10 +231,15 @@ public final class Versions {
 
     /** Like {@link #forEach}, until {@code reader} returns false. */
     public void forEachWhile(TableState head, long after, long last, Predicate<Entry.Commit> reader) {
+        forEachWhile(head, after, last, 0, reader);
+    }
+
+    private void forEachWhile(
+            TableState head, long after, long last, long earliestSlot, Predicate<Entry.Commit> reader) {
         if (after >= last) {
             return;
         }
-        Slot first = slotOf(head, after + 1);
+        Slot first = slotOf(head, after + 1, earliestSlot);
         AtomicLong next = new AtomicLong(first.number());
         AtomicLong term = new AtomicLong(first.term());
         AtomicLong reached = new AtomicLong(after);

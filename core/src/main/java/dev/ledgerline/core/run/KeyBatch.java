@@ -1,6 +1,7 @@
 package dev.ledgerline.core.run;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Ascending paths to look up, each hashed once however many runs are asked. Threads may share a filled batch. */
 public final class KeyBatch {
@@ -36,6 +37,13 @@ public final class KeyBatch {
         }
         paths.set(index, path, offset, length);
         hashes[index] = hash;
+    }
+
+    /** The keys at these positions. */
+    public KeyBatch only(BitSet keys) {
+        KeyBatch chosen = new KeyBatch(keys.cardinality());
+        keys.stream().forEach(key -> chosen.addUnlessLast(this, key));
+        return chosen;
     }
 
     public int size() {

@@ -58,15 +58,7 @@ public final class Prefetch {
 
     /** The pages that begin at these rows, and nothing between them. */
     void addPages(Run run, RoaringBitmap firstRows) {
-        addEntries(run, firstRows, (part, out) -> {
-            PageIndex pages = part.pageIndex();
-            for (long row = firstRows.nextValue(part.firstRow());
-                    row >= 0 && part.contains((int) row);
-                    row = firstRows.nextValue((int) row + 1)) {
-                int page = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
-                out.accept(pages.offset(page), pages.length(page));
-            }
-        });
+        addEntries(run, firstRows, (part, out) -> visitEachPage(part, firstRows, out));
     }
 
     private void addEntries(Run run, RoaringBitmap rows, BiConsumer<Part, Extents.Stretches> pages) {
@@ -154,16 +146,20 @@ public final class Prefetch {
         }
     }
 
-    /** In each segment, the stretch from the first wanted page to the last. */
+    /** The wanted pages, with the short gaps between them that a reader would read too. */
     private static void visitPages(Part part, RoaringBitmap rows, Extents.Stretches out) {
+        List<Span> pages = new ArrayList<>();
+        visitEachPage(part, rows, (offset, length) -> pages.add(new Span(offset, length)));
+        Span.joined(pages, SectionReader.SHORT_STEP_BYTES * 5 / 4)
+                .forEach(span -> out.accept(span.offset(), span.length()));
+    }
+
+    private static void visitEachPage(Part part, RoaringBitmap rows, Extents.Stretches out) {
         PageIndex pages = part.pageIndex();
         for (long row = rows.nextValue(part.firstRow()); row >= 0 && part.contains((int) row); ) {
-            int first = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
-            int segment = first / Layout.SEGMENT_PAGES;
-            int endRow = part.segmentFirstRow(segment) + part.segmentRows(segment);
-            int last = ((int) rows.previousValue(endRow - 1) - part.firstRow()) / Layout.PAGE_ROWS;
-            out.accept(pages.offset(first), pages.bytesThrough(first, last));
-            row = rows.nextValue(endRow);
+            int page = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
+            out.accept(pages.offset(page), pages.length(page));
+            row = rows.nextValue(part.firstRow() + (page + 1) * Layout.PAGE_ROWS);
         }
     }
 

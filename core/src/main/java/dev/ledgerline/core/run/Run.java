@@ -169,10 +169,9 @@ public final class Run {
                 : cursor.row();
     }
 
-    /** Whether the run's paths all lie below those of {@code other}. */
-    public boolean precedes(Run other) {
+    public PathRange pathRange() {
         KeyZones own = keyZones();
-        return own.paths().compare(own.zones(), other.keyZones().paths(), 0) < 0;
+        return PathRange.of(own.paths(), 0, own.zones());
     }
 
     private KeyZones keyZones() {

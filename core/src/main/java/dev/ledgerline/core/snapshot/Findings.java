@@ -1,13 +1,11 @@
 package dev.ledgerline.core.snapshot;
 
+import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.roaringbitmap.RoaringBitmap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one process found a change's paths, for another to go on from. Runs never change, so this holds at any version.
@@ -15,32 +13,26 @@ import org.roaringbitmap.RoaringBitmap;
  * @param asked the runs that were searched
  * @param adds their rows, dead ones included, that hold a path that the change adds
  * @param removes the same for the paths that it removes
+ * @param askedForRemoves null if they are those that were asked for the adds
  */
-public record Findings(List<RunId> asked, List<Rows> adds, List<Rows> removes) {
-    public static final Findings NONE = new Findings(List.of(), List.of(), List.of());
-
+public record Findings(
+        @Tag("q") List<RunId> asked,
+        @Tag("a") List<Rows> adds,
+        @Tag("r") List<Rows> removes,
+        @Tag("p") @Nullable List<RunId> askedForRemoves) {
     private static final int BYTES_PER_RUN = 48;
 
-    /** Those of both changes together, in the runs that both have asked. */
-    public Findings and(Findings other) {
-        List<RunId> both =
-                asked.stream().filter(Set.copyOf(other.asked)::contains).toList();
-        return new Findings(both, union(adds, other.adds, both), union(removes, other.removes, both));
+    public static Findings of(FoundRows adds, FoundRows removes) {
+        return new Findings(adds.asked(), adds.rows(), removes.rows(), removes.asked());
     }
 
-    private static List<Rows> union(List<Rows> some, List<Rows> others, List<RunId> runs) {
-        Map<RunId, Rows> byRun = new HashMap<>();
-        Stream.concat(some.stream(), others.stream())
-                .forEach(found -> byRun.merge(
-                        found.run(),
-                        found,
-                        (one, two) -> new Rows(one.run(), RoaringBitmap.or(one.rows(), two.rows()))));
-        return runs.stream().map(byRun::get).filter(Objects::nonNull).toList();
+    public FoundRows ofRemoves() {
+        return new FoundRows(Objects.requireNonNullElse(askedForRemoves, asked), removes);
     }
 
     /** About its size when it is sent. */
     public long bytes() {
-        return (long) BYTES_PER_RUN * asked.size()
+        return (long) BYTES_PER_RUN * (asked.size() + (askedForRemoves == null ? 0 : askedForRemoves.size()))
                 + Stream.concat(adds.stream(), removes.stream())
                         .mapToLong(some -> BYTES_PER_RUN + some.rows().serializedSizeInBytes())
                         .sum();

@@ -6,15 +6,17 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.PathRange;
 import dev.ledgerline.core.run.PathSearch;
-import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,6 +32,7 @@ public final class PathSet {
     private static final int BATCH_KEYS = 16_384;
     private static final int BATCH_BYTES = 1 << 20;
     private static final int UNRESERVED_BYTES = 64 << 10;
+    private static final int TARGETS_AT_ONCE = 64;
     /** So few keys take no reservation, no other core, and are kept in memory. */
     private static final int FEW_KEYS = 256;
 
@@ -42,6 +45,7 @@ public final class PathSet {
     private final SearchedRuns asked = new SearchedRuns();
     private final Map<RunId, RoaringBitmap> found = new LinkedHashMap<>();
     private @Nullable KeyBatch fewKeys;
+    private @Nullable PathRange range;
     private Snapshot narrowed = Snapshot.EMPTY;
     private List<RunRef> candidatesInNarrowed = List.of();
 
@@ -130,6 +134,18 @@ public final class PathSet {
                 .toList();
     }
 
+    /** What has been found so far in those of {@code runs} that have been asked. The caller must not change it. */
+    public FoundRows knownIn(List<RunRef> runs) {
+        List<RunId> known = runs.stream()
+                .map(RunRef::id)
+                .filter(run -> size == 0 || asked.contains(run))
+                .toList();
+        Set<RunId> among = Set.copyOf(known);
+        return new FoundRows(
+                known,
+                rowsFound().stream().filter(some -> among.contains(some.run())).toList());
+    }
+
     /** Takes {@code rows} to be all that {@code targets} hold of these paths. */
     void assume(Set<RunId> targets, List<Rows> rows) {
         if (size > 0) {
@@ -148,9 +164,17 @@ public final class PathSet {
         if (size <= FEW_KEYS) {
             searchFewKeys(unasked);
         } else {
-            searchManyKeys(unasked.stream().filter(this::mayOverlap).toList());
+            searchManyKeys(overlapping(unasked));
         }
         asked.add(candidates);
+    }
+
+    /** Like {@link #search}, but always passes over all the paths, and reports each that comes again. */
+    public void searchInOnePass(List<RunRef> targets, Consumer<EntryCursor> onRepeat) {
+        if (size > 0) {
+            searchInBatches(overlapping(targets), onRepeat);
+            asked.add(targets);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -179,22 +203,37 @@ public final class PathSet {
         return asked.contains(run) && !found.containsKey(run);
     }
 
-    private boolean mayOverlap(RunRef target) {
-        Run run = storage.runs().open(target);
-        return sources.stream().anyMatch(source -> !source.run().precedes(run) && !run.precedes(source.run()));
+    private List<RunRef> overlapping(List<RunRef> targets) {
+        if (targets.isEmpty()) {
+            return targets;
+        }
+        PathRange own = range != null
+                ? range
+                : sources.stream()
+                        .map(source -> source.run().pathRange())
+                        .reduce(PathRange::union)
+                        .orElseThrow();
+        range = own;
+        return targets.stream()
+                .filter(target -> own.overlaps(storage.runs().open(target).pathRange()))
+                .toList();
     }
 
     private void searchManyKeys(List<RunRef> targets) {
-        if (isCheaperFrom(targets)) {
-            targets.forEach(target -> remember(target, searchFromTarget(target)));
-        } else {
-            searchInBatches(targets);
+        if (!isCheaperFrom(targets)) {
+            searchInBatches(targets, repeated -> {});
+            return;
+        }
+        for (int from = 0; from < targets.size(); from += TARGETS_AT_ONCE) {
+            searchFromTargets(targets.subList(from, Math.min(targets.size(), from + TARGETS_AT_ONCE)));
         }
     }
 
-    private void remember(RunRef target, RoaringBitmap rows) {
-        if (!rows.isEmpty()) {
-            found.put(target.id(), rows);
+    private void remember(List<RunRef> targets, List<RoaringBitmap> rows) {
+        for (int i = 0; i < targets.size(); i++) {
+            if (!rows.get(i).isEmpty()) {
+                found.put(targets.get(i).id(), rows.get(i));
+            }
         }
     }
 
@@ -210,29 +249,36 @@ public final class PathSet {
         return targets.stream().mapToLong(RunRef::rows).sum() * (sources.size() + PROBES_PER_MERGED_KEY);
     }
 
-    private RoaringBitmap searchFromTarget(RunRef target) {
-        KeyMerge paths = new KeyMerge(storage.openWhole(List.of(target)), 0);
-        KeyBatch keys = new KeyBatch(Math.min(target.rows(), UNRESERVED_BYTES / 64));
-        RoaringBitmap rows = new RoaringBitmap();
-        for (int done = 0; done < target.rows(); done += keys.size()) {
-            keys.clear();
-            fill(keys, paths, UNRESERVED_BYTES / 64, UNRESERVED_BYTES);
-            int firstRow = done;
-            for (MaskedRun source : sources) {
-                source.run().find(keys, (key, sourceRow) -> {
-                    if (source.dead().within(sourceRow, sourceRow + 1).isEmpty()) {
-                        rows.add(firstRow + key);
-                    }
-                });
-            }
+    /** Their paths are asked for together, since opening hundreds of sources costs more than a small commit's probes. */
+    private void searchFromTargets(List<RunRef> targets) {
+        List<RoaringBitmap> rows =
+                targets.stream().map(target -> new RoaringBitmap()).toList();
+        KeyMerge paths = new KeyMerge(storage.openWhole(targets), 0);
+        KeyBatch keys = new KeyBatch(UNRESERVED_BYTES / 64);
+        for (boolean more = true; more; keys.clear()) {
+            more = fill(keys, paths, UNRESERVED_BYTES / 64, UNRESERVED_BYTES, repeated -> {});
+            PathSearch.run(storage.runs(), targets, amongSources(keys), (target, row) -> rows.get(target)
+                    .add(row));
         }
-        return rows;
+        remember(targets, rows);
+    }
+
+    private KeyBatch amongSources(KeyBatch keys) {
+        BitSet held = new BitSet();
+        for (MaskedRun source : sources) {
+            source.run().find(keys, (key, row) -> {
+                if (source.dead().within(row, row + 1).isEmpty()) {
+                    held.set(key);
+                }
+            });
+        }
+        return keys.only(held);
     }
 
     private KeyBatch fewKeys() {
         if (fewKeys == null) {
             KeyBatch keys = new KeyBatch((int) size);
-            fill(keys, new KeyMerge(sources, 0), FEW_KEYS, Integer.MAX_VALUE);
+            fill(keys, new KeyMerge(sources, 0), FEW_KEYS, Integer.MAX_VALUE, repeated -> {});
             fewKeys = keys;
         }
         return fewKeys;
@@ -247,14 +293,17 @@ public final class PathSet {
     }
 
     /** Returns whether the batch got full, so that more keys may follow. */
-    private static boolean fill(KeyBatch keys, KeyMerge merge, int maxKeys, int maxBytes) {
+    private static boolean fill(
+            KeyBatch keys, KeyMerge merge, int maxKeys, int maxBytes, Consumer<EntryCursor> onRepeat) {
         int bytes = 0;
         while (keys.size() < maxKeys && bytes < maxBytes) {
             if (!merge.advance()) {
                 return false;
             }
-            if (!merge.sameAsPrevious()) {
-                EntryCursor entry = merge.cursor();
+            EntryCursor entry = merge.cursor();
+            if (merge.sameAsPrevious()) {
+                onRepeat.accept(entry);
+            } else {
                 keys.add(entry.pathBytes(), 0, entry.pathLength());
                 bytes += entry.pathLength();
             }
@@ -262,7 +311,7 @@ public final class PathSet {
         return true;
     }
 
-    private void searchInBatches(List<RunRef> targets) {
+    private void searchInBatches(List<RunRef> targets, Consumer<EntryCursor> onRepeat) {
         List<RoaringBitmap> rows =
                 targets.stream().map(target -> new RoaringBitmap()).toList();
         long readAheadBytes = readAheadBytes(storage, sources.size());
@@ -276,14 +325,12 @@ public final class PathSet {
             KeyMerge merge = new KeyMerge(sources, readAheadBytes);
             KeyBatch keys = new KeyBatch((int) Math.min(size, batchBytes / 64));
             for (boolean more = true; more; keys.clear()) {
-                more = fill(keys, merge, BATCH_KEYS, batchBytes);
+                more = fill(keys, merge, BATCH_KEYS, batchBytes, onRepeat);
                 PathSearch.run(storage.runs(), targets, keys, (target, row) -> rows.get(target)
                         .add(row));
             }
         }
-        for (int i = 0; i < targets.size(); i++) {
-            remember(targets.get(i), rows.get(i));
-        }
+        remember(targets, rows);
     }
 
     /** What a merge of the keys of so many runs should reserve. */

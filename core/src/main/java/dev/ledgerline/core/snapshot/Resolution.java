@@ -64,29 +64,23 @@ public final class Resolution {
     /** Does the look-ups in {@code runs}, for {@link #assume} elsewhere. */
     public Findings findIn(List<RunRef> runs) {
         onBoth(paths -> paths.search(runs));
-        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound());
+        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound(), null);
     }
 
     /** Spares the look-ups that have been done for the same change. */
     public void assume(Findings findings) {
         Set<RunId> asked = Set.copyOf(findings.asked());
         adds.assume(asked, findings.adds());
-        removes.assume(asked, findings.removes());
+        removes.assume(
+                findings.askedForRemoves() == null ? asked : Set.copyOf(findings.askedForRemoves()),
+                findings.removes());
     }
 
-    /** Runs two passes over many paths, at once if there is memory for both. */
-    public static void sideBySide(Storage storage, Runnable one, Runnable other) {
-        List<Runnable> both = List.of(one, other);
-        if (storage.resources().memory().shareBytes(MemoryBudget.Use.COMMIT) >= SIDE_BY_SIDE_BYTES) {
-            storage.resources().cores().forEachBlocking(2, i -> both.get(i).run());
-        } else {
-            both.forEach(Runnable::run);
-        }
-    }
-
+    /** Two passes over many paths run at once if there is memory for both. */
     private void onBoth(Consumer<PathSet> work) {
-        if (Math.min(adds.size(), removes.size()) > 10_000) {
-            sideBySide(storage, () -> work.accept(adds), () -> work.accept(removes));
+        if (Math.min(adds.size(), removes.size()) > 10_000
+                && storage.resources().memory().shareBytes(MemoryBudget.Use.COMMIT) >= SIDE_BY_SIDE_BYTES) {
+            storage.resources().cores().forEachBlocking(2, i -> work.accept(i == 0 ? adds : removes));
         } else {
             work.accept(adds);
             work.accept(removes);

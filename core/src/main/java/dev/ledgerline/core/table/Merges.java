@@ -20,6 +20,8 @@ import dev.ledgerline.core.merge.MergeObjects;
 import dev.ledgerline.core.merge.MergePlan;
 import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.merge.OpeningSearch;
+import dev.ledgerline.core.merge.Results;
+import dev.ledgerline.core.merge.TaskResult;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.plan.Splits;
@@ -223,7 +225,7 @@ public final class Merges {
     }
 
     /**
-     * Checks and indexes the runs that a worker wrote to the store itself, which takes processor time. Returns the step
+     * Checks, indexes and looks up the runs that a worker wrote to the store itself, which takes processor time. Returns the step
      * that {@linkplain #putResult hands them in}, which only waits for the store.
      */
     public Runnable prepareResult(String id, int task, byte[] handle) {
@@ -249,7 +251,8 @@ public final class Merges {
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
         IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
-        return () -> new MergeObjects(storage, merge).writeResult(task, result);
+        TaskResult found = new Results(table).lookUp(result);
+        return () -> new MergeObjects(storage, merge).writeResult(task, found);
     }
 
     /** Commits all results as one version. A repeat gives the same version. */
@@ -259,8 +262,15 @@ public final class Merges {
 
     /** The same, with a sender, and a {@link CommitOptions#storedAfter} for the files of all results. */
     public long commit(String id, CommitOptions stated) {
-        table.current();
-        return router.begin(new Request.CommitMerge(parse(id), stated), AgeCheck.NONE, table.pin())
+        TableState state = table.current();
+        RunId merge = parse(id);
+        Entry.MergeOpened open = state.merge(merge).orElse(null);
+        Long gathered = open == null
+                        || state.sequencerAddress().isEmpty()
+                        || table.head().leads(state)
+                ? null
+                : new Results(table).gatherForSequencer(open);
+        return router.begin(new Request.CommitMerge(merge, stated, gathered), AgeCheck.NONE, table.pin())
                 .finish()
                 .number();
     }

@@ -252,7 +252,7 @@ final class TableMaintenance {
 
     void tend() {
         ifLeading("merge upkeep", leader -> {
-            leader.merges().tend(keeper::hasResult);
+            leader.merges().tend();
             return true;
         });
         ifLeading("pin upkeep", leader -> {

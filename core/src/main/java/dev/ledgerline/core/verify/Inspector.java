@@ -8,6 +8,7 @@ import dev.ledgerline.core.envelope.Printout;
 import dev.ledgerline.core.keyset.KeySet;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.merge.MergePlan;
+import dev.ledgerline.core.merge.TaskResult;
 import dev.ledgerline.core.run.RunDump;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Snapshot;
@@ -63,7 +64,8 @@ public final class Inspector {
             case DEAD_ROWS, KEY_ROWS -> RoaringBitmap.class;
             case KEY_SET -> KeySet.class;
             case MERGE_PLAN -> MergePlan.class;
-            case TASK_RESULT -> Change.class;
+            case TASK_RESULT -> TaskResult.class;
+            case BARE_RESULT -> Change.class;
             case COMPACTION -> Snapshot.class;
             case JOB -> Object.class;
             case CATALOG -> Catalog.contentOf(name);

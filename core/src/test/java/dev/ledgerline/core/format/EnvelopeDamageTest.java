@@ -10,6 +10,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.merge.MergePlan;
+import dev.ledgerline.core.merge.TaskResult;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
@@ -47,7 +48,7 @@ class EnvelopeDamageTest {
             Envelope.ROOT, TableState.class,
             Envelope.DEAD_ROWS, RoaringBitmap.class,
             Envelope.MERGE_PLAN, MergePlan.class,
-            Envelope.TASK_RESULT, Change.class);
+            Envelope.TASK_RESULT, TaskResult.class);
 
     private final Random random = new Random(1);
 
@@ -96,7 +97,8 @@ class EnvelopeDamageTest {
         try (SampleTable sample = SampleTable.open(SAMPLE.copy())) {
             List<byte[]> handles = objectsOf(Envelope.TASK_RESULT).stream()
                     .map(name -> Envelope.TASK_RESULT
-                            .read(SAMPLE, name, Change.class)
+                            .read(SAMPLE, name, TaskResult.class)
+                            .change()
                             .toBytes())
                     .toList();
             handles.forEach(sample.table()::accept);

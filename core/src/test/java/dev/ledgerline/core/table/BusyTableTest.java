@@ -6,9 +6,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
-import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -85,10 +83,6 @@ class BusyTableTest {
         Edit[] results = {files("a", 0, 4000, 1), files("b", 0, 4000, 1)};
         follower.handIn(merge, 0, results[0]);
         follower.handIn(merge, 1, results[1]);
-        List<StoreStep> steps = sequencer.store.recordSteps();
-        sequencer.ledger.warmDue();
-        sequencer.ledger.tidy();
-        assertThat(steps).as("the look-ups that come before the commits").anyMatch(Kind.READ.of("result-1"));
         follower.link = delivery -> {
             sequencer.commit(files("a", 2500, 5000, 2));
             sequencer.commit(Edit.add("b7", 3));
@@ -112,10 +106,6 @@ class BusyTableTest {
                 follower.table().merges().open(MergeRequest.of("id < 0", 1)).id();
         Edit result = files("a", 5000, 6000, 2);
         follower.handIn(merge, 0, result);
-        List<StoreStep> steps = sequencer.store.recordSteps();
-        sequencer.ledger.warmDue();
-        sequencer.ledger.tidy();
-        assertThat(steps).as("the look-ups that come before the commit").anyMatch(Kind.READ.of("result-0"));
         follower.link = delivery -> {
             sequencer.commit(Edit.add("a5500", 3));
             sequencer.table().checkpoint(true);

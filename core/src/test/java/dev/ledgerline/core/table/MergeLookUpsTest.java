@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ListAssert;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The sequencer looks a merge's results up as they come in. */
+/** A merge's paths are looked up where its results and its commit arrive. */
 class MergeLookUpsTest {
     /** Plans no file, so that other commits may touch any. */
     private static final String NOTHING = "id < 0";
@@ -56,46 +57,81 @@ class MergeLookUpsTest {
     }
 
     @Test
-    void theCommitReadsNoRunOfTheTableThatHasBeenAsked() {
+    void theSequencerReadsNoResultAndNoRunOfTheTable() {
         String merge = open(2);
         follower.handIn(merge, 0, Edit.remove("file-5"));
-        tend();
         follower.handIn(merge, 1, Edit.add("file-2", 77));
         tend();
+
+        assertCommitsWithoutReadingTheTable(sequencer, merge, new Edit(Map.of("file-2", 77L), Set.of("file-5")))
+                .noneMatch(step -> step.name().contains(".result-"));
+    }
+
+    @Test
+    void removesAreNotLookedUpAgainAtTheCommit() {
+        String merge = open(2);
+        follower.handIn(merge, 0, Edit.remove("file-5"));
+        sequencer.handIn(merge, 1, Edit.remove("file-2"));
+
+        assertCommitsWithoutReadingTheTable(follower, merge, new Edit(Map.of(), Set.of("file-2", "file-5")))
+                .anyMatch(Kind.READ.of("result-1"));
+    }
+
+    private ListAssert<StoreStep> assertCommitsWithoutReadingTheTable(Cluster.Node node, String merge, Edit all) {
         List<String> files = sequencer.table().read(At.newest()).files().stream()
                 .flatMap(run -> run.run().ref().objectNames().stream())
                 .toList();
-        sequencer.resources.resources().cache().clear();
-        List<StoreStep> steps = sequencer.store.recordSteps();
+        node.resources.resources().cache().clear();
+        List<StoreStep> recorded = node.store.recordSteps();
 
         long version = follower.table().merges().commit(merge);
 
+        List<StoreStep> steps = List.copyOf(recorded);
         assertThat(files).hasSize(2);
-        assertThat(steps).isNotEmpty().noneMatch(step -> files.stream().anyMatch(step.name()::endsWith));
-        assertThat(version).isEqualTo(cluster.model.apply(new Edit(Map.of("file-2", 77L), Set.of("file-5"))));
+        assertThat(version).isEqualTo(cluster.model.apply(all));
+        cluster.assertDurable();
+        return assertThat(steps).isNotEmpty().noneMatch(step -> files.stream().anyMatch(step.name()::endsWith));
+    }
+
+    @Test
+    void theSequencerGathersTheResultsItselfIfTheGatheredOnesAreLost() {
+        String merge = open(1);
+        follower.handIn(merge, 0, Edit.remove("file-5"));
+        List<StoreStep> steps = follower.store.recordSteps();
+        follower.link = delivery -> {
+            List<String> gathered = steps.stream()
+                    .map(StoreStep::name)
+                    .filter(name -> name.contains(".gathered-"))
+                    .distinct()
+                    .toList();
+            assertThat(gathered).hasSize(1);
+            cluster.store.delete(gathered);
+            return delivery.arrive();
+        };
+
+        assertThat(follower.table().merges().commit(merge)).isEqualTo(cluster.model.apply(Edit.remove("file-5")));
         cluster.assertDurable();
     }
 
     static Stream<Arguments> pathsNamedTwice() {
-        return Stream.of(true, false).flatMap(apart -> Stream.of("file-5", "absent")
+        return Stream.of(true, false).flatMap(atSequencer -> Stream.of("file-5", "absent")
                 .flatMap(path -> Stream.of(
-                        Arguments.of(Edit.add(path, 1), Edit.add(path, 2), apart),
-                        Arguments.of(Edit.remove(path), Edit.add(path, 2), apart),
-                        Arguments.of(Edit.remove(path), Edit.remove(path), apart))));
+                        Arguments.of(Edit.add(path, 1), Edit.add(path, 2), atSequencer),
+                        Arguments.of(Edit.remove(path), Edit.add(path, 2), atSequencer),
+                        Arguments.of(Edit.remove(path), Edit.remove(path), atSequencer))));
     }
 
-    @ParameterizedTest(name = "{0} and {1}, looked up apart: {2}")
+    @ParameterizedTest(name = "{0} and {1}, committed at the sequencer: {2}")
     @MethodSource("pathsNamedTwice")
-    void aPathThatTwoResultsNameIsRefused(Edit first, Edit second, boolean apart) {
+    void aPathThatTwoResultsNameIsRefused(Edit first, Edit second, boolean atSequencer) {
         String merge = open(2);
         follower.handIn(merge, 0, first);
-        if (apart) {
-            tend();
-        }
         follower.handIn(merge, 1, second);
         tend();
 
-        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().merges().commit(merge));
+        assertRefused(
+                ErrorCode.BAD_REQUEST,
+                () -> (atSequencer ? sequencer : follower).table().merges().commit(merge));
         assertThat(sequencer.ledger.status().get(0).maintenanceFailures()).isZero();
     }
 
@@ -110,11 +146,10 @@ class MergeLookUpsTest {
     }
 
     @Test
-    void aResultThatCannotBeReadYetIsLeftToTheCommit() {
+    void aResultThatTheReceiverCannotReadIsLeftToTheSequencer() {
         String merge = open(1);
         follower.handIn(merge, 0, Edit.remove("file-5"));
-        sequencer.store.failAt(Kind.READ.of("result-0"));
-        tend();
+        follower.store.failAt(Kind.READ.of("result-0"));
 
         assertThat(follower.table().merges().commit(merge)).isEqualTo(cluster.model.apply(Edit.remove("file-5")));
         cluster.assertDurable();
