@@ -136,7 +136,7 @@ public final class MergeTracker {
         });
     }
 
-    /** @param gathered what {@link Results#gatherForSequencer} returned */
+    /** Commits the results that have been {@linkplain Results#gatherForSequencer gathered}, or gathers them first. */
     public long commit(RunId id, CommitOptions stated, @Nullable Long gathered) {
         TableState state = stateFor(id);
         Optional<Entry.MergeOpened> open = state.merge(id);

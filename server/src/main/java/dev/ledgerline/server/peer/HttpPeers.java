@@ -83,6 +83,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
         http.setIdleTimeout(IDLE_TIMEOUT.toMillis());
         http.setDestinationIdleTimeout(IDLE_TIMEOUT.toMillis());
         http.setFollowRedirects(false);
+        // A long reply's buffers do not come back to the pool. Direct ones would be freed only by full collections.
+        http.setUseInputDirectByteBuffers(false);
         http.setMaxRequestHeadersSize(HttpListener.MAX_HEADER_BYTES);
         if (tls != null) {
             SslContextFactory.Client encryption = new SslContextFactory.Client();
