@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param author what the writer called itself
  * @param token the name of the token that it showed
  * @param dataChange false if the commit only rearranged rows
+ * @param deletionVectors how many of its adds bring a new deletion vector
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -22,4 +23,10 @@ public record CommitInfo(
         @Nullable String token,
         long added,
         long removed,
-        boolean dataChange) {}
+        boolean dataChange,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long deletionVectors) {
+    /** Whether it took rows out of any file: by removing that, or by a deletion vector. */
+    public boolean endsRows() {
+        return removed + deletionVectors > 0;
+    }
+}

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param besideMerges for a packer: the ids of the open merges that it knows to have planned none of its files. Any other
  *     open merge, and any hold, is then a conflict. Null heeds neither
  * @param schemaVersion the version by whose columns the actions were written. Null is the newest
+ * @param byRow whether the write holds good if rows that it read, and left alone, have been deleted since. Other commits'
+ *     deletion vectors then conflict only in the rows that it deletes too, and in the files that it removes
  * @param sender set by the coordinator that receives the commit. A client does not send it
  */
 public record CommitOptions(
@@ -38,10 +40,26 @@ public record CommitOptions(
         @Nullable Position storedAfter,
         @Nullable List<String> besideMerges,
         @Nullable Long schemaVersion,
+        boolean byRow,
         Sender sender) {
 
     public static final CommitOptions NONE = new CommitOptions(
-            null, null, null, null, false, null, null, null, null, null, false, null, null, null, Sender.UNKNOWN);
+            null,
+            null,
+            null,
+            null,
+            false,
+            null,
+            null,
+            null,
+            null,
+            null,
+            false,
+            null,
+            null,
+            null,
+            false,
+            Sender.UNKNOWN);
 
     public CommitOptions withVersion(long version) {
         return new CommitOptions(
@@ -59,6 +77,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -78,6 +97,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -97,6 +117,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -116,6 +137,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -135,6 +157,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -154,6 +177,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -173,6 +197,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -192,6 +217,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -211,6 +237,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -230,6 +257,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -249,6 +277,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -268,6 +297,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -287,6 +317,7 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
                 sender);
     }
 
@@ -306,6 +337,27 @@ public record CommitOptions(
                 storedAfter,
                 besideMerges,
                 schemaVersion,
+                byRow,
+                sender);
+    }
+
+    public CommitOptions withByRow(boolean byRow) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                fingerprint,
+                refuseRemoved,
+                storedAfter,
+                besideMerges,
+                schemaVersion,
+                byRow,
                 sender);
     }
 }

@@ -3,12 +3,17 @@ package dev.ledgerline.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a coordinator knows of a writer from its token.
+ * What a coordinator knows of a writer from its token and its request.
  *
  * @param token the token's name, for the history
  * @param onlyAppends whether it may do nothing but add paths that are new to the table
+ * @param knowsVectors whether it applies deletion vectors to the files that it reads
  */
-public record Sender(@Nullable String token, boolean onlyAppends) {
+public record Sender(@Nullable String token, boolean onlyAppends, boolean knowsVectors) {
     /** As on a coordinator without tokens. */
-    public static final Sender UNKNOWN = new Sender(null, false);
+    public static final Sender UNKNOWN = new Sender(null, false, false);
+
+    public Sender knowingVectors(boolean knowsVectors) {
+        return new Sender(token, onlyAppends, knowsVectors);
+    }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A plan, added up.
  *
  * @param complete whether each of its rows is in exactly one of the three lists. If they would be too long, all are empty
- * @param counted sums of {@code numRecords}, none of them 0
+ * @param counted sums of {@code numRecords} less deleted rows, none of them 0
  * @param uncounted the files that the request excepts, and those whose {@code numRecords} is missing or contradicted
  * @param extremes the files with the outermost bounds that the request asks for
  */
@@ -39,5 +39,8 @@ public record Summary(
             Map<String, @Nullable String> partitionValues,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String root) {}
+            String root,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            DeletionVector deletionVector) {}
 }

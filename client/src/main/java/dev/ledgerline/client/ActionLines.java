@@ -57,6 +57,10 @@ final class ActionLines implements ActionSink, AutoCloseable {
             // As a string, the caller's text cannot break out of its line.
             optional("stats", file.stats());
             optional("root", file.root());
+            if (file.deletionVector() != null) {
+                json.writeFieldName("deletionVector");
+                UNFLUSHED.writeValue(json, file.deletionVector());
+            }
             if (!file.keys().isEmpty()) {
                 json.writeFieldName("keys");
                 UNFLUSHED.writeValue(json, file.keys());

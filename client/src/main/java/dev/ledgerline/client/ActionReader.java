@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.client.transport.Refusal;
@@ -82,6 +83,7 @@ final class ActionReader {
         String stats = null;
         boolean dataChange = true;
         String root = null;
+        DeletionVector vector = null;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             JsonToken token = json.nextToken();
             switch (name) {
@@ -93,11 +95,12 @@ final class ActionReader {
                 case "stats" -> stats = token == JsonToken.START_OBJECT ? rawValue() : json.getValueAsString();
                 case "dataChange" -> dataChange = token != JsonToken.VALUE_FALSE;
                 case "root" -> root = json.getValueAsString();
+                case "deletionVector" -> vector = Json.mapper().readValue(rawValue(), DeletionVector.class);
                 default -> json.skipChildren();
             }
         }
         this.kind = kind;
-        file = new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root);
+        file = new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, Map.of(), vector);
     }
 
     private Map<String, @Nullable String> partitionValues() throws IOException {

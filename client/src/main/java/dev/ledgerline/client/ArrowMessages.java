@@ -6,15 +6,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Reads the messages of an Arrow stream whose schema the caller knows. It takes six fields from their flatbuffers itself,
+ * Reads the messages of an Arrow stream whose schema the caller knows. It takes a few fields from their flatbuffers itself,
  * so that the client brings no Arrow version into programs, such as Spark, that have their own.
  */
 final class ArrowMessages {
     static final int END = 0;
+    static final int SCHEMA = 1;
     static final int DICTIONARY = 2;
     static final int BATCH = 3;
 
@@ -24,6 +26,8 @@ final class ArrowMessages {
     private static final int MESSAGE_TYPE = 1;
     private static final int MESSAGE_HEADER = 2;
     private static final int MESSAGE_BODY_LENGTH = 3;
+    private static final int SCHEMA_FIELDS = 1;
+    private static final int FIELD_NAME = 0;
     private static final int DICTIONARY_DATA = 1;
     private static final int BATCH_LENGTH = 0;
     private static final int BATCH_BUFFERS = 2;
@@ -60,6 +64,15 @@ final class ArrowMessages {
         int header = follow(field(message, MESSAGE_HEADER));
         batch = type == DICTIONARY ? follow(field(header, DICTIONARY_DATA)) : header;
         return type;
+    }
+
+    /** Of a schema. */
+    String lastColumn() {
+        int list = follow(field(batch, SCHEMA_FIELDS));
+        int name = follow(field(follow(list + Integer.BYTES * metadata.getInt(list)), FIELD_NAME));
+        return StandardCharsets.UTF_8
+                .decode(metadata.slice(name + Integer.BYTES, metadata.getInt(name)))
+                .toString();
     }
 
     int rows() {

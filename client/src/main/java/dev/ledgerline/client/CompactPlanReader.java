@@ -3,6 +3,7 @@ package dev.ledgerline.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,8 +26,8 @@ final class CompactPlanReader {
     private static final int RESTS = 4;
     private static final int SIZES = 6;
     private static final int TIME_OFFSETS = 8;
-    private static final int STATS_OFFSETS = 10;
-    private static final int STATS = 11;
+    private static final int FIRST_TEXT = 9;
+    private static final int BUFFERS_PER_TEXT = 3;
 
     private final ArrowMessages messages;
     private int[] buffers = {};
@@ -34,6 +35,7 @@ final class CompactPlanReader {
     private Template[] templates = {};
     private int rows;
     private int row;
+    private boolean hasVectors;
 
     /** Each piece of a path is its {@code texts[i]} and then {@code digits[i]} digits, or the whole rest if that is -1. */
     private static final class Template {
@@ -79,7 +81,9 @@ final class CompactPlanReader {
 
     private boolean nextBatch() throws IOException {
         for (int type = messages.next(); type != ArrowMessages.END; type = messages.next()) {
-            if (type == ArrowMessages.DICTIONARY) {
+            if (type == ArrowMessages.SCHEMA) {
+                hasVectors = messages.lastColumn().equals("deletionVector");
+            } else if (type == ArrowMessages.DICTIONARY) {
                 readTemplates(messages.body());
             } else if (type == ArrowMessages.BATCH && messages.rows() > 0) {
                 buffers = messages.buffers();
@@ -100,9 +104,11 @@ final class CompactPlanReader {
         }
     }
 
-    private DataFile read(ByteBuffer body, int index) {
+    private DataFile read(ByteBuffer body, int index) throws IOException {
         Template template = templates[body.getShort(buffers[TEMPLATE_IDS] + index * Short.BYTES)];
         int offset = buffers[REST_OFFSETS] + index * Integer.BYTES;
+        int statsEnd = buffers.length - (hasVectors ? BUFFERS_PER_TEXT : 0);
+        String vector = hasVectors ? text(body, statsEnd, index) : null;
         return new DataFile(
                 path(
                         template,
@@ -113,9 +119,11 @@ final class CompactPlanReader {
                 template.modificationTime
                         + Integer.toUnsignedLong(body.getInt(buffers[TIME_OFFSETS] + index * Integer.BYTES)),
                 template.partitionValues,
-                buffers.length > STATS ? stats(body, buffers[STATS_OFFSETS] + index * Integer.BYTES) : null,
+                statsEnd > FIRST_TEXT ? text(body, FIRST_TEXT, index) : null,
                 true,
-                template.root);
+                template.root,
+                Map.of(),
+                vector == null ? null : Json.mapper().readValue(vector, DeletionVector.class));
     }
 
     private String path(Template template, byte[] bytes, int rest, int restLength) {
@@ -135,9 +143,12 @@ final class CompactPlanReader {
         return new String(path, 0, length, UTF_8);
     }
 
-    /** Statistics that are not null are never empty. */
-    private @Nullable String stats(ByteBuffer body, int offset) {
+    /** JSON that is not null is never empty. */
+    private @Nullable String text(ByteBuffer body, int firstBuffer, int index) {
+        int offset = buffers[firstBuffer + 1] + index * Integer.BYTES;
         int length = body.getInt(offset + Integer.BYTES) - body.getInt(offset);
-        return length == 0 ? null : new String(body.array(), buffers[STATS] + body.getInt(offset), length, UTF_8);
+        return length == 0
+                ? null
+                : new String(body.array(), buffers[firstBuffer + 2] + body.getInt(offset), length, UTF_8);
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.client;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.TableInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataChange false if the commit that adds the file only rearranges rows
  * @param root the read-only folder that holds an imported file
  * @param keys by key column. Plans do not list them, so an entry that is added again lacks them until workers have read them
+ * @param deletionVector the rows that a reader must skip. Statistics and keys cover those too
  */
 public record DataFile(
         String path,
@@ -28,8 +30,23 @@ public record DataFile(
         @Nullable String stats,
         boolean dataChange,
         @Nullable String root,
-        Map<String, Keys> keys) {
-    /** A file without keys. */
+        Map<String, Keys> keys,
+        @Nullable DeletionVector deletionVector) {
+
+    /** A file without a deletion vector. */
+    public DataFile(
+            String path,
+            long size,
+            long modificationTime,
+            Map<String, @Nullable String> partitionValues,
+            @Nullable String stats,
+            boolean dataChange,
+            @Nullable String root,
+            Map<String, Keys> keys) {
+        this(path, size, modificationTime, partitionValues, stats, dataChange, root, keys, null);
+    }
+
+    /** A file without keys either. */
     public DataFile(
             String path,
             long size,
@@ -62,23 +79,33 @@ public record DataFile(
     }
 
     public DataFile withModificationTime(long modificationTime) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
+        return new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
     }
 
     public DataFile withPartitionValues(Map<String, @Nullable String> partitionValues) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
+        return new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
     }
 
     public DataFile withStats(@Nullable String stats) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
+        return new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
     }
 
     public DataFile withDataChange(boolean dataChange) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
+        return new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
     }
 
     public DataFile withKeys(Map<String, Keys> keys) {
-        return new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, keys);
+        return new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
+    }
+
+    public DataFile withDeletionVector(@Nullable DeletionVector deletionVector) {
+        return new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
     }
 
     /** Where the file lies, given its table's {@link TableInfo#location()}. */

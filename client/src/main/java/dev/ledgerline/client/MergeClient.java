@@ -72,9 +72,15 @@ public final class MergeClient {
 
     /** The same, stating a {@linkplain TableClient#position position} from before any result's files were stored */
     public long commit(@Nullable Position storedAfter) {
+        return commit(storedAfter, false);
+    }
+
+    /** The same, stating {@link dev.ledgerline.api.CommitOptions#byRow}. */
+    public long commit(@Nullable Position storedAfter, boolean byRow) {
         try {
             return routes.version(routes.write("POST", route + "/commit")
                     .query("storedAfter", storedAfter)
+                    .query("byRow", byRow ? true : null)
                     .lengthy());
         } catch (Refusal refusal) {
             if (refusal.code() != ErrorCode.NOT_FOUND || !refusal.followsLostReply()) {

@@ -6,6 +6,7 @@ import dev.ledgerline.api.Summary;
 import dev.ledgerline.api.SummaryRequest;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -73,7 +74,9 @@ public final class Summaries {
                         file.partitionValues(),
                         null,
                         true,
-                        file.root()))
+                        file.root(),
+                        Map.of(),
+                        file.deletionVector()))
                 .toList();
     }
 }

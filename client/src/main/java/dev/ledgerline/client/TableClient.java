@@ -58,7 +58,7 @@ public final class TableClient {
         }
         this.name = name;
         this.transport = transport;
-        this.routes = new TableRoutes(transport, "/v1/tables/" + Request.encode(name), floor, position, null);
+        this.routes = new TableRoutes(transport, "/v1/tables/" + Request.encode(name), floor, position, null, false);
         transport.testFitnessWith(routes.path());
     }
 
@@ -74,6 +74,14 @@ public final class TableClient {
      */
     public TableClient withId(String id) {
         return new TableClient(name, routes.pinnedTo(id));
+    }
+
+    /**
+     * A handle for a program that skips the rows in each file's {@link DataFile#deletionVector}. Any other is refused the
+     * plans of a table with deletion vectors, and may not remove a file that has one.
+     */
+    public TableClient withDeletionVectors() {
+        return new TableClient(name, routes.knowingVectors());
     }
 
     public String name() {
@@ -146,6 +154,7 @@ public final class TableClient {
                 .query("refuseRemoved", options.refuseRemoved() ? true : null)
                 .query("besideMerges", options.besideMerges() == null ? null : String.join(",", options.besideMerges()))
                 .query("storedAfter", options.storedAfter())
+                .query("byRow", options.byRow() ? true : null)
                 .query("schemaVersion", options.schemaVersion());
     }
 

@@ -2,6 +2,7 @@ package dev.ledgerline.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -28,12 +29,17 @@ record TableRoutes(
         String path,
         VersionFloor floor,
         NewestPosition position,
-        @Nullable String pinnedId) {
+        @Nullable String pinnedId,
+        boolean knowsVectors) {
     /** A position goes stale when keys are forgotten, which takes longer than a round trip. */
     private static final int MAX_RENEWALS = 3;
 
     TableRoutes pinnedTo(String id) {
-        return new TableRoutes(transport, path, floor, position, id);
+        return new TableRoutes(transport, path, floor, position, id, knowsVectors);
+    }
+
+    TableRoutes knowingVectors() {
+        return new TableRoutes(transport, path, floor, position, pinnedId, true);
     }
 
     Request read(String method, String route) {
@@ -55,7 +61,8 @@ record TableRoutes(
     }
 
     private Request positioned(Request request) {
-        return position.statedIn(request.onSuccess(position::note));
+        Request stated = knowsVectors ? request.header(DeletionVector.HEADER, DeletionVector.FEATURE) : request;
+        return position.statedIn(stated.onSuccess(position::note));
     }
 
     private Request pinned(Request request) {

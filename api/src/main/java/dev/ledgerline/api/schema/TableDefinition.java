@@ -155,6 +155,16 @@ public record TableDefinition(
         return UpkeepSettings.AUTOMATIC.equals(properties.get(UpkeepSettings.UPKEEP));
     }
 
+    /** Whether writers may mark rows as deleted instead of rewriting their files. */
+    public boolean writesDeletionVectors() {
+        return Boolean.parseBoolean(properties.get(TableProperties.DELETION_VECTORS));
+    }
+
+    /** Whether they ever could. */
+    public boolean mayHaveDeletionVectors() {
+        return properties.containsKey(TableProperties.DELETION_VECTORS);
+    }
+
     List<Leaf> leavesNamed(List<String> names) {
         List<Leaf> leaves = leaves();
         return names.stream()

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -16,6 +17,9 @@ public final class TableProperties {
 
     /** {@code true} lets Iceberg's own writers append through the catalog. */
     public static final String ICEBERG_APPENDS = "iceberg.appends";
+
+    /** {@code true} lets writers mark rows as deleted. Once set it stays, as {@code false}, since files may still have vectors. */
+    public static final String DELETION_VECTORS = "deletionVectors";
 
     public static final int MAX_COUNT = 100;
     public static final int MAX_VALUE_LENGTH = 1024;
@@ -37,7 +41,9 @@ public final class TableProperties {
             Map<String, String> properties, Map<String, ? extends @Nullable String> changes) {
         Map<String, String> next = new TreeMap<>(properties);
         changes.forEach((name, value) -> {
-            if (value == null) {
+            if (value == null && name.equals(DELETION_VECTORS)) {
+                next.replace(name, "false");
+            } else if (value == null) {
                 next.remove(name);
             } else {
                 next.put(name, value);
@@ -57,10 +63,15 @@ public final class TableProperties {
             throw LedgerlineException.badRequest(
                     "The property " + name + " needs a text of at most " + MAX_VALUE_LENGTH + " whole characters.");
         }
-        if (name.equalsIgnoreCase(ICEBERG_APPENDS)
-                && !(name.equals(ICEBERG_APPENDS) && (value.equals("true") || value.equals("false")))) {
-            throw LedgerlineException.badRequest(
-                    "Give it as iceberg.appends=true or iceberg.appends=false, in lower case.");
+        for (String flag : List.of(ICEBERG_APPENDS, DELETION_VECTORS)) {
+            if (name.equalsIgnoreCase(flag)
+                    && !(name.equals(flag) && (value.equals("true") || value.equals("false")))) {
+                throw LedgerlineException.badRequest("Give it as %1$s=true or %1$s=false, in %2$s."
+                        .formatted(flag, flag.equals(ICEBERG_APPENDS) ? "lower case" : "just these letters"));
+            }
+        }
+        if (name.equals(DELETION_VECTORS)) {
+            throw LedgerlineException.badRequest("This release has no deletion vectors.");
         }
         if (name.equalsIgnoreCase(ISOLATION)
                 && !(name.equals(ISOLATION) && (value.equals(MergeRequest.SERIALIZABLE) || value.equals("default")))) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.RowBatch;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads lines of actions straight into columns. After a refusal its rows are undefined. Not thread-safe. */
 public final class ActionParser {
@@ -35,6 +37,7 @@ public final class ActionParser {
     private long size;
     private long modificationTime;
     private int flags;
+    private @Nullable DeletionVector vector;
 
     public ActionParser(ActionSchema schema) {
         this.schema = schema;
@@ -142,6 +145,9 @@ public final class ActionParser {
         JsonBuffer partitionText = partitions.text();
         int row = addEntry(adds, line);
         adds.batch().setPartitionValues(row, partitionText.array(), 0, partitionText.size());
+        if (vector != null) {
+            VectorParser.store(vector, adds.batch(), row);
+        }
     }
 
     private void parseRemove(JsonParser json, long line) throws IOException {
@@ -163,6 +169,7 @@ public final class ActionParser {
         size = 0;
         modificationTime = 0;
         flags = RowBatch.DATA_CHANGE;
+        vector = null;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             ActionField field = json.nextToken() == JsonToken.VALUE_NULL ? null : ActionField.named(name);
             if (field == null) {
@@ -183,8 +190,14 @@ public final class ActionParser {
             case PATH -> parsePath(json);
             case DATA_CHANGE -> parseDataChange(json);
             case ROOT -> parseRoot(json);
-            case DELETION_VECTOR ->
-                throw badRequest("\"deletionVector\" is not supported. Rewrite the file without the deleted rows.");
+            case DELETION_VECTOR -> {
+                if (!isAdd) {
+                    throw badRequest(
+                            "a remove ends its path whatever the \"deletionVector\". Leave that out, or to change a file's vector send only the add.");
+                }
+                vector = VectorParser.parse(json);
+                flags |= RowBatch.HAS_VECTOR;
+            }
             default -> {
                 if (isAdd) {
                     parseFileField(json, field);

@@ -2,6 +2,8 @@ package dev.ledgerline.core.action;
 
 import static dev.ledgerline.core.action.JsonBuffer.literal;
 
+import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryBatch;
@@ -9,6 +11,8 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StatisticsReader;
+import dev.ledgerline.core.run.StoredVectors;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -25,6 +29,7 @@ public final class ActionWriter {
     private static final ShortLiteral PARTITION_VALUES = ShortLiteral.of(",\"partitionValues\":");
     private static final byte[] NO_PARTITION_VALUES = literal("{}");
     private static final byte[] NO_DATA_CHANGE = literal(",\"dataChange\":false");
+    private static final byte[] VECTOR = literal(",\"deletionVector\":");
     private static final byte[] STATS = literal(",\"stats\":");
     private static final ShortLiteral END = ShortLiteral.of("}}\n");
 
@@ -35,6 +40,7 @@ public final class ActionWriter {
     private @Nullable StatsWriter statsWriter;
     private @Nullable EntryCursor cursor;
     private @Nullable EntryBatch batch;
+    private @Nullable StoredVectors vectors;
 
     public ActionWriter(TableDefinition table) {
         this(table, StatsColumns.ALL);
@@ -93,7 +99,21 @@ public final class ActionWriter {
                 (int) rows.flags().get(row),
                 out);
         partitionValues(rows.partitionValues(), row, out);
+        DeletionVector vector = StoredVectors.in(rows, row);
+        if (vector != null) {
+            out.raw(VECTOR).raw(Json.toBytes(vector));
+        }
         endWithStats(rows, row, out);
+    }
+
+    /** A file's {@code deletionVector} object, if it has one. */
+    public byte @Nullable [] vector(EntryBatch files, int entry) {
+        if (!RowBatch.hasVector(files.flags(entry))) {
+            return null;
+        }
+        vectors = vectors == null ? new StoredVectors() : vectors;
+        return Json.toBytes(
+                Objects.requireNonNull(vectors.read(files.runOf(entry), files.row(entry), files.flags(entry))));
     }
 
     /** Writes one row's {@code stats} object, or nothing and returns false if the row has no statistics. */
@@ -129,6 +149,10 @@ public final class ActionWriter {
             }
             fileFields(files.size(i), files.modificationTime(i), files.flags(i) | extraFlags, out);
             partitionValues(files.partitionValues(), files.partitionId(i), out);
+            byte[] vector = vector(files, i);
+            if (vector != null) {
+                out.raw(VECTOR).raw(vector);
+            }
             endWithStats(stats, i, out);
             if (i == 0 && stats != null) {
                 // Growing by steps would allocate three times as much.

@@ -5,6 +5,7 @@ import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StoredVectors;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,8 +27,10 @@ public final class RowSteps {
         long end = (long) run.partFirstRow(part) + run.partRows(part);
         BlockReader reader = new BlockReader();
         RowBatch batch = new RowBatch();
-        for (long from = run.partFirstRow(part); from < end; from += rows) {
-            RoaringBitmap live = RoaringBitmap.bitmapOfRange(from, Math.min(from + rows, end));
+        StoredVectors vectors = new StoredVectors();
+        for (int from = run.partFirstRow(part), to; from < end; from = to) {
+            to = from + vectors.rowsInStep(run, from, (int) Math.min(rows, end - from));
+            RoaringBitmap live = RoaringBitmap.bitmapOfRange(from, to);
             masked.dead().removeFrom(live);
             batch.clear();
             reader.readRows(run, live.toArray(), 0, live.getCardinality(), batch);

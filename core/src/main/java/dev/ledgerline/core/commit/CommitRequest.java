@@ -179,7 +179,7 @@ public record CommitRequest(
     }
 
     /** What the history calls it. */
-    String operation() {
+    String operation(boolean hasVectors) {
         if (options.operation() != null) {
             return options.operation();
         } else if (alteration != null) {
@@ -189,7 +189,7 @@ public record CommitRequest(
         } else if (merge != null) {
             return "merge";
         }
-        return change.removes().isEmpty() ? "append" : "commit";
+        return change.removes().isEmpty() && !hasVectors ? "append" : "commit";
     }
 
     public static long digestOf(String meaning) {

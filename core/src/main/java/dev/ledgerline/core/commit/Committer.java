@@ -100,6 +100,7 @@ public final class Committer {
         private final LastingRefusal refusal;
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
+        private final VectorCheck vectors;
         private final Expiry expiry;
         private final Tagging tagging;
         private final SingleUse singleUse;
@@ -122,6 +123,7 @@ public final class Committer {
             this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
+            this.vectors = new VectorCheck(table.storage(), request, resolution);
             this.expiry = new Expiry(table.versions(), request.alteration());
             this.tagging = Tagging.of(request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
@@ -188,6 +190,7 @@ public final class Committer {
                 }
                 expired = e;
             }
+            vectors.judge(table.head().peek(), readCheck);
             gate.pass();
             preparedMillis = table.clock().latestMillis();
         }
@@ -263,21 +266,23 @@ public final class Committer {
                 return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis));
             }
             requireAdmissible(draft);
+            VectorCheck.Verdict joined = vectors.require(draft, readCheck);
             result = CommitResult.at(draft.version() + 1);
             Entry commit = new Entry.Commit(
                     result.version(),
                     timeMillis,
-                    request.operation(),
+                    request.operation(joined.vectors() != null),
                     options.author(),
                     options.sender().token(),
-                    change,
+                    joined.change(),
                     resolution.killedIn(draft.files()),
                     request.key(),
                     options.readVersion() != null,
                     altered(draft),
                     request.merge(),
                     epoch,
-                    StockAppend.makeRoomFor(epoch, draft));
+                    StockAppend.makeRoomFor(epoch, draft),
+                    joined.vectors());
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
@@ -346,7 +351,7 @@ public final class Committer {
                     throw new NotSequencerException();
                 }
                 // This commit opens its slot, so everything before it is in the log.
-                readCheck.require(draft.beforeThisSlot(), resolution);
+                readCheck.require(draft.beforeThisSlot(), resolution, options.byRow());
             }
             if (!request.imported()) {
                 resolution.requireRemovesLive(draft.files(), draft.version());

@@ -10,6 +10,7 @@ import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.PathSet;
@@ -24,6 +25,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +47,11 @@ public final class ReadCheck {
     private long checkedSlot;
     private @Nullable String conflict;
 
-    /** @param moved planned files that a commit has since rearranged into others */
-    private record Planned(RunRef run, RoaringBitmap rows, RoaringBitmap moved) {}
+    /**
+     * @param moved planned files that a commit has since rearranged into others
+     * @param marked those of which a commit has since deleted rows by a deletion vector
+     */
+    private record Planned(RunRef run, RoaringBitmap rows, RoaringBitmap moved, RoaringBitmap marked) {}
 
     private ReadCheck(TableLog table, Planner planner, long readVersion, Condition where, boolean serializable) {
         this.table = table;
@@ -112,6 +117,7 @@ public final class ReadCheck {
         return planned.stream()
                 .mapToLong(files -> files.rows.getLongSizeInBytes()
                         + files.moved.getLongSizeInBytes()
+                        + files.marked.getLongSizeInBytes()
                         + (files.run.isInline() ? files.run.bytes() : 0))
                 .sum();
     }
@@ -141,17 +147,33 @@ public final class ReadCheck {
     }
 
     /** @throws LedgerlineException {@code conflict} if {@code write} may not follow {@code state} */
-    void require(TableState state, Resolution write) {
+    void require(TableState state, Resolution write, boolean byRow) {
         advance(state);
         String reason = conflict == null && touchesMoved(write)
                 ? "A later commit rearranged a file that this one rewrites"
                 : conflict;
+        if (reason == null
+                && planned.stream()
+                        .anyMatch(files -> !files.marked.isEmpty()
+                                && (!byRow
+                                        || RoaringBitmap.intersects(
+                                                files.marked, write.removes().rowsIn(files.run))))) {
+            reason = "A later commit deleted rows of a planned file";
+        }
         if (reason != null) {
             throw LedgerlineException.conflict(
                     reason + ", so the read at version " + readVersion
                             + " is out of date. Nothing was written. Plan again.",
                     state.version());
         }
+    }
+
+    /** The entries, as they were read, of the planned files whose deletion vectors have grown since. */
+    List<MaskedRun> markedFiles() {
+        return planned.stream()
+                .filter(files -> !files.marked.isEmpty())
+                .map(files -> storage.openOnly(files.run, files.marked))
+                .toList();
     }
 
     boolean touchesMoved(Resolution write) {
@@ -164,7 +186,7 @@ public final class ReadCheck {
 
     private void plan(RunRef run, RoaringBitmap rows) {
         if (!rows.isEmpty()) {
-            planned.add(new Planned(run, rows, new RoaringBitmap()));
+            planned.add(new Planned(run, rows, new RoaringBitmap(), new RoaringBitmap()));
         }
     }
 
@@ -186,16 +208,17 @@ public final class ReadCheck {
         List<Planned> atRisk = commit.killed().isEmpty()
                 ? List.of()
                 : planned.stream().filter(files -> !intact.contains(files)).toList();
+        if (change.dataChange() && commit.vectors() != null && commit.vectors().onlyDelete()) {
+            return examineMarking(commit, atRisk);
+        }
         List<RoaringBitmap> ended = atRisk.isEmpty() ? List.of() : endedAmong(atRisk, change);
         boolean endsPlanned = ended.stream().anyMatch(rows -> !rows.isEmpty());
         // A commit that ends no file has rearranged nothing, whatever it says.
         if (change.dataChange() || commit.killed().isEmpty()) {
             if (endsPlanned) {
-                return "Version " + commit.version() + " removed or replaced a planned file";
+                return endedPlanned(commit);
             }
-            return (serializable || commit.guarded()) && mayMatch(change.adds())
-                    ? "Version " + commit.version() + " added a file that may match the condition"
-                    : null;
+            return addedMatch(commit, () -> storage.openWhole(change.adds()));
         }
         // Rows that were added since the read were judged when they came, and moving them changes nothing.
         if (endsPlanned) {
@@ -206,6 +229,41 @@ public final class ReadCheck {
             change.adds().forEach(run -> plan(run, RoaringBitmap.bitmapOfRange(0, run.rows())));
         }
         return null;
+    }
+
+    /** Its adds with vectors bring no rows, and end no file. Whether they conflict depends on the write. */
+    private @Nullable String examineMarking(Entry.Commit commit, List<Planned> atRisk) {
+        List<MaskedRun> marks = new ArrayList<>();
+        List<MaskedRun> others = new ArrayList<>();
+        StoredVectors vectors = new StoredVectors();
+        for (RunRef ref : commit.change().adds()) {
+            RoaringBitmap rows = vectors.rowsIn(storage.runs().open(ref));
+            marks.add(storage.openOnly(ref, rows));
+            others.add(storage.openOnly(ref, RoaringBitmap.flip(rows, 0L, ref.rows())));
+        }
+        List<MaskedRun> ending = new ArrayList<>(others);
+        ending.addAll(storage.openWhole(commit.change().removes()));
+        if (among(atRisk, ending).stream().anyMatch(rows -> !rows.isEmpty())) {
+            return endedPlanned(commit);
+        }
+        List<RoaringBitmap> marked = among(atRisk, marks);
+        String reason = addedMatch(commit, () -> others);
+        for (int i = 0; i < marked.size(); i++) {
+            atRisk.get(i).marked.or(marked.get(i));
+        }
+        return reason;
+    }
+
+    private List<RoaringBitmap> among(List<Planned> some, List<MaskedRun> actions) {
+        PathSet paths = new PathSet(storage, actions);
+        paths.search(some.stream().map(Planned::run).toList());
+        return some.stream()
+                .map(files -> RoaringBitmap.and(files.rows, paths.rowsIn(files.run)))
+                .toList();
+    }
+
+    private static String endedPlanned(Entry.Commit commit) {
+        return "Version " + commit.version() + " removed or replaced a planned file";
     }
 
     private List<RoaringBitmap> endedAmong(List<Planned> some, Change change) {
@@ -221,9 +279,12 @@ public final class ReadCheck {
                 .toList();
     }
 
-    private boolean mayMatch(List<RunRef> adds) {
-        return !select(new KeySets(storage, planner).narrowAlone(storage.openWhole(adds), where))
-                .isEmpty();
+    private @Nullable String addedMatch(Entry.Commit commit, Supplier<List<MaskedRun>> adds) {
+        return (serializable || commit.guarded())
+                        && !select(new KeySets(storage, planner).narrowAlone(adds.get(), where))
+                                .isEmpty()
+                ? "Version " + commit.version() + " added a file that may match the condition"
+                : null;
     }
 
     private List<Selection> select(List<MaskedRun> narrowed) {

@@ -196,7 +196,7 @@ final class Restore implements Proposal {
         return new Entry.Commit(
                 version,
                 timeMillis,
-                request.operation(),
+                request.operation(false),
                 request.options().author(),
                 request.options().sender().token(),
                 change,

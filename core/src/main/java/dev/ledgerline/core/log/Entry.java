@@ -96,6 +96,7 @@ public sealed interface Entry {
      * @param definition the table's new definition, if it changes
      * @param merge the merge that it ends
      * @param restoredEpochs the last epoch of every streaming writer from now on, if a restore changes them or old marks give way
+     * @param vectors null unless it brings new deletion vectors
      */
     @Tag("commit")
     record Commit(
@@ -111,8 +112,41 @@ public sealed interface Entry {
             @Tag("d") @Nullable TableDefinition definition,
             @Tag("m") @Nullable RunId merge,
             @Tag("e") @Nullable Epoch epoch,
-            @Tag("r") @Nullable Map<String, Epoch> restoredEpochs)
+            @Tag("r") @Nullable Map<String, Epoch> restoredEpochs,
+            @Tag("z") @Nullable Vectors vectors)
             implements Entry {
+        /** One without deletion vectors, or with only those of earlier versions. */
+        public Commit(
+                long version,
+                long timeMillis,
+                String operation,
+                @Nullable String author,
+                @Nullable String token,
+                Change change,
+                List<Rows> killed,
+                String key,
+                boolean guarded,
+                @Nullable TableDefinition definition,
+                @Nullable RunId merge,
+                @Nullable Epoch epoch,
+                @Nullable Map<String, Epoch> restoredEpochs) {
+            this(
+                    version,
+                    timeMillis,
+                    operation,
+                    author,
+                    token,
+                    change,
+                    killed,
+                    key,
+                    guarded,
+                    definition,
+                    merge,
+                    epoch,
+                    restoredEpochs,
+                    null);
+        }
+
         public CommitInfo info() {
             return new CommitInfo(
                     version,
@@ -122,9 +156,18 @@ public sealed interface Entry {
                     token,
                     change.addCount(),
                     change.removeCount(),
-                    change.dataChange());
+                    change.dataChange(),
+                    vectors == null ? 0 : vectors.files());
         }
     }
+
+    /**
+     * What the sequencer found of a commit's deletion vectors.
+     *
+     * @param files how many of its adds have one
+     * @param onlyDelete whether each add that has one replaces a live entry of the same file, and so brings no row
+     */
+    record Vectors(@Tag("n") long files, @Tag("d") boolean onlyDelete) {}
 
     /**
      * How far a streaming writer has got.

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunRef;
@@ -24,7 +25,7 @@ public record Features(
     private static final String FORGOTTEN_PATHS = "forgotten-paths";
 
     /** Those that this release knows. */
-    private static final Set<String> KNOWN = Set.of(KEYS, FORGOTTEN_PATHS);
+    private static final Set<String> KNOWN = Set.of(DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
@@ -34,7 +35,8 @@ public record Features(
 
     /** The entries, after one that names a feature if they are the first to use it. */
     public List<Entry> announcedFor(List<Entry> entries) {
-        List<String> forReaders = with(readers, KEYS, entries, Features::hasKeys);
+        List<String> forReaders = with(
+                with(readers, KEYS, entries, Features::hasKeys), DeletionVector.FEATURE, entries, Features::hasVectors);
         List<String> forWriters = with(writers, FORGOTTEN_PATHS, entries, Entry.TombstonesForgotten.class::isInstance);
         if (forReaders.equals(readers) && forWriters.equals(writers)) {
             return entries;
@@ -48,6 +50,10 @@ public record Features(
         return named.contains(feature) || entries.stream().noneMatch(uses)
                 ? named
                 : Stream.concat(named.stream(), Stream.of(feature)).toList();
+    }
+
+    private static boolean hasVectors(Entry entry) {
+        return entry instanceof Entry.Commit commit && commit.vectors() != null;
     }
 
     private static boolean hasKeys(Entry entry) {

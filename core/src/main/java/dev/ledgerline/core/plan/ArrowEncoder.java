@@ -25,7 +25,7 @@ final class ArrowEncoder implements PlanFormat.Encoder {
         this.partitions = new ArrowPartitions(
                 table.partitionColumns().stream().map(Field::name).toList());
         this.root = table.root() == null ? null : table.root().getBytes(UTF_8);
-        this.stats = chosen.isNone() ? null : new ArrowStats(table, chosen);
+        this.stats = ArrowStats.ifNeeded(table, chosen);
     }
 
     @Override
@@ -46,7 +46,7 @@ final class ArrowEncoder implements PlanFormat.Encoder {
             roots.addTo(frames);
         }
         if (stats != null) {
-            stats.of(files).addTo(frames);
+            stats.addTo(frames, files);
         }
         return frames.endBatch(rows);
     }

@@ -23,6 +23,9 @@ record ArrowFormat(TableDefinition table, long version, StatsColumns stats, bool
         if (!stats.isNone()) {
             fields.add(text(flat, "stats", true));
         }
+        if (table.mayHaveDeletionVectors()) {
+            fields.add(text(flat, "deletionVector", true));
+        }
         int columns = Schema.createFieldsVector(flat, fields.build().toArray());
         int versionEntry =
                 KeyValue.createKeyValue(flat, flat.createString("version"), flat.createString(Long.toString(version)));

@@ -30,7 +30,7 @@ final class CompactArrowEncoder implements PlanFormat.Encoder {
 
     CompactArrowEncoder(TableDefinition table, StatsColumns chosen) {
         this.root = literal(table.root() == null ? "" : ",\"root\":" + new JsonBuffer(64).string(table.root()));
-        this.stats = chosen.isNone() ? null : new ArrowStats(table, chosen);
+        this.stats = ArrowStats.ifNeeded(table, chosen);
     }
 
     @Override
@@ -55,7 +55,7 @@ final class CompactArrowEncoder implements PlanFormat.Encoder {
         frames.addArray(rows, 0, ArrowText.NO_NULLS, sizes.flip());
         frames.addArray(rows, 0, ArrowText.NO_NULLS, timeOffsets.flip());
         if (stats != null) {
-            stats.of(files).addTo(frames);
+            stats.addTo(frames, files);
         }
         return frames.endBatch(rows);
     }

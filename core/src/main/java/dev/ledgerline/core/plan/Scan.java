@@ -28,16 +28,27 @@ public final class Scan implements AutoCloseable {
     /** Whichever thread comes first encodes it. */
     private record Chunk(Encoder encoder, int files, FutureTask<ByteBuffer> bytes) {}
 
+    /** @param encoder the one to ask for more before going on */
+    private record Ready(ByteBuffer bytes, @Nullable Encoder encoder) {}
+
     /** Reads and encodes one chunk after another, with the same buffers. */
     private final class Encoder {
         private final EntryBatch entries = new EntryBatch();
         private final PlanFormat.Encoder output = format.newEncoder();
+        private @Nullable VectorSteps steps;
 
         ByteBuffer encode(Backlog.Piece piece) {
             PruneBuffers tools = context.borrowTools();
             piece.read(tools.index, entries);
             context.returnTools(tools);
-            return output.encode(entries);
+            steps = entries.hasVectors() ? new VectorSteps(entries) : null;
+            return output.encode(steps == null ? entries : steps.next());
+        }
+
+        /** More of the same chunk, in the same buffer. */
+        @Nullable
+        ByteBuffer encodeMore() {
+            return steps != null && steps.hasNext() ? output.encode(steps.next()) : null;
         }
     }
 
@@ -54,7 +65,8 @@ public final class Scan implements AutoCloseable {
     private final List<Encoder> lentEncoders = new ArrayList<>();
 
     private final Queue<Chunk> ahead = new ArrayDeque<>();
-    private final Queue<ByteBuffer> ready = new ArrayDeque<>();
+    private final Queue<Ready> ready = new ArrayDeque<>();
+    private @Nullable Encoder unfinished;
     private long rowsFromRuns;
     private boolean ended;
     private boolean broken;
@@ -78,12 +90,20 @@ public final class Scan implements AutoCloseable {
         if (broken) {
             throw new IllegalStateException("This scan has failed or is closed");
         }
+        broken = true;
+        ByteBuffer bytes = unfinished == null ? null : unfinished.encodeMore();
+        bytes = bytes == null ? nextReady() : bytes;
+        broken = false;
+        return bytes;
+    }
+
+    private @Nullable ByteBuffer nextReady() {
         if (ready.isEmpty() && !ended) {
-            broken = true;
             refill();
-            broken = false;
         }
-        return ready.poll();
+        Ready next = ready.poll();
+        unfinished = next == null ? null : next.encoder;
+        return next == null ? null : next.bytes;
     }
 
     /** Before the first pull: lets that pull throw {@link IndexPending}, where it would hold its thread and wait. */
@@ -100,7 +120,7 @@ public final class Scan implements AutoCloseable {
         idleEncoders.addAll(lentEncoders);
         lentEncoders.clear();
         if (pruner.filesFound() == 0) {
-            offer(format.header());
+            offer(format.header(), null);
         }
         List<Selection> found = new ArrayList<>();
         while ((isDrained() || pruner.isSmall()) && !pruner.isDone()) {
@@ -131,7 +151,7 @@ public final class Scan implements AutoCloseable {
             }
         }
         if (isDrained() && pruner.isDone()) {
-            offer(format.trailer(pruner.filesFound()));
+            offer(format.trailer(pruner.filesFound()), null);
             ended = true;
         }
     }
@@ -190,12 +210,12 @@ public final class Scan implements AutoCloseable {
         EntryBatch entries = chunk.encoder.entries;
         policy.noteBytesPerFile(Math.max(bytes.remaining(), entries.pathOffsets()[entries.count()]) / chunk.files);
         lentEncoders.add(chunk.encoder);
-        offer(bytes);
+        offer(bytes, chunk.encoder);
     }
 
-    private void offer(ByteBuffer bytes) {
+    private void offer(ByteBuffer bytes, @Nullable Encoder encoder) {
         if (bytes.hasRemaining()) {
-            ready.add(bytes);
+            ready.add(new Ready(bytes, encoder));
         }
     }
 

@@ -83,6 +83,7 @@ public final class Summarizer {
         private final int firstRow;
         private final int endRow;
         private final LongVector records = new LongVector();
+        private final LongVector deleted = new LongVector();
         private final Vector[] values = new Vector[bounds.size()];
         /** For each bound, the row of the block that has the outermost. */
         private final int[] outermost = new int[bounds.size()];
@@ -93,6 +94,7 @@ public final class Summarizer {
             this.firstRow = part.blockFirstRow(block);
             this.endRow = firstRow + part.blockRows(block);
             reader.readRecordCounts(part, block, 0, part.blockRows(block), records);
+            reader.read(part, StreamId.DELETED_ROWS, block, deleted);
             for (int i = 0; i < values.length; i++) {
                 values[i] = bounds.get(i).kind().newVector();
                 WidenedDecimals.read(reader, part, bounds.get(i), block, 0, part.blockRows(block), values[i]);
@@ -114,7 +116,7 @@ public final class Summarizer {
                 largestBytes = Math.max(largestBytes, entry.size());
                 long rows = rowsOf(entry);
                 if (rows == Totals.UNCOUNTED) {
-                    totals.addUncounted(entry);
+                    totals.addUncounted(run, entry);
                 } else {
                     int partition = entry.partitionId();
                     rowsByPartition[partition] = Totals.sum(rowsByPartition[partition], rows);
@@ -131,7 +133,7 @@ public final class Summarizer {
         private long rowsOf(EntryCursor entry) {
             int row = entry.row() - firstRow;
             return records.isPresent(row) && (excepted.isEmpty() || !excepted.contains(entry.path()))
-                    ? records.get(row)
+                    ? records.get(row) - (deleted.isPresent(row) ? deleted.get(row) : 0)
                     : Totals.UNCOUNTED;
         }
 
@@ -151,7 +153,7 @@ public final class Summarizer {
                 if (outermost[i] >= 0 && totals.isOutermost(bounds.get(i), values[i], outermost[i])) {
                     EntryCursor entry = run.entries(RoaringBitmap.bitmapOf(firstRow + outermost[i]));
                     entry.advance();
-                    totals.offerOutermost(bounds.get(i), values[i], outermost[i], entry, rowsOf(entry));
+                    totals.offerOutermost(bounds.get(i), values[i], outermost[i], run, entry, rowsOf(entry));
                 }
             }
         }

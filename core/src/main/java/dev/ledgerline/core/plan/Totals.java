@@ -6,6 +6,8 @@ import dev.ledgerline.api.Summary.ListedFile;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import java.io.IOException;
@@ -29,6 +31,7 @@ final class Totals {
 
     private final @Nullable String root;
     private final boolean byPartition;
+    private final StoredVectors vectors = new StoredVectors();
     private final Map<String, Long> rowsByPartition = new HashMap<>();
     private final Set<ListedFile> uncounted = new HashSet<>();
     private final Map<StreamId, Outermost> outermost = new HashMap<>();
@@ -74,12 +77,16 @@ final class Totals {
         }
     }
 
-    synchronized void addUncounted(EntryCursor entry) {
+    synchronized void addUncounted(Run run, EntryCursor entry) {
         if (uncounted.size() == Summary.MOST_UNCOUNTED) {
             roomBytes = -1;
         } else if (roomBytes >= 0) {
             charge(entry.pathLength() + entry.partitionDictionary().length(entry.partitionId()));
-            uncounted.add(fileAt(entry));
+            ListedFile file = fileAt(run, entry);
+            if (file.deletionVector() != null) {
+                charge(file.deletionVector().sizeInBytes());
+            }
+            uncounted.add(file);
         }
     }
 
@@ -89,13 +96,14 @@ final class Totals {
     }
 
     /** The file has been added like any other, with {@code rows}. */
-    synchronized void offerOutermost(StreamId bound, Vector values, int row, EntryCursor entry, long rows) {
+    synchronized void offerOutermost(StreamId bound, Vector values, int row, Run run, EntryCursor entry, long rows) {
         if (isOutermost(bound, values, row)) {
             Vector value = bound.kind().newVector();
             value.copy(0, values, row);
             outermost.put(
                     bound,
-                    new Outermost(value, fileAt(entry), keyOf(entry.partitionDictionary(), entry.partitionId()), rows));
+                    new Outermost(
+                            value, fileAt(run, entry), keyOf(entry.partitionDictionary(), entry.partitionId()), rows));
         }
     }
 
@@ -125,13 +133,14 @@ final class Totals {
         return byPartition ? textOf(partitions, id) : "";
     }
 
-    private ListedFile fileAt(EntryCursor entry) {
+    private ListedFile fileAt(Run run, EntryCursor entry) {
         return new ListedFile(
                 entry.path(),
                 entry.size(),
                 entry.modificationTime(),
                 valuesIn(textOf(entry.partitionDictionary(), entry.partitionId())),
-                (entry.flags() & RowBatch.EXTERNAL) == 0 ? null : root);
+                (entry.flags() & RowBatch.EXTERNAL) == 0 ? null : root,
+                vectors.read(run, entry.row(), entry.flags()));
     }
 
     private static String textOf(BytesVector partitions, int id) {

@@ -8,6 +8,9 @@ import java.util.function.Function;
 
 /** Streams that are stored together in tiles, each with a vector that it is read into or written from. */
 final class Band {
+    /** Above the bands of all columns. */
+    static final int OF_VECTORS = 1 + StreamId.MAX_COLUMNS / Layout.BAND_COLUMNS;
+
     final int number;
     final List<StreamId> streams;
     final int[] codes;
@@ -28,7 +31,7 @@ final class Band {
     /** What a plan never prints has a band of its own, so that pruning by partition reads little. */
     static int numberOf(StreamId stream) {
         boolean isPrinted = stream.role().isOfLeaf() || stream.role() == StreamId.Role.NUM_RECORDS;
-        return isPrinted ? 1 + stream.column() / Layout.BAND_COLUMNS : 0;
+        return isPrinted ? 1 + stream.column() / Layout.BAND_COLUMNS : stream.equals(StreamId.VECTORS) ? OF_VECTORS : 0;
     }
 
     /** @param streams in the order of their codes */

@@ -122,6 +122,37 @@ public final class EntryBatch {
         endStretch(run);
     }
 
+    /** Becomes a copy of the entries {@code [from, to)} of another batch. */
+    public void copy(EntryBatch source, int from, int to) {
+        clear(to - from);
+        for (Stretch stretch : source.stretches) {
+            for (int i = Math.max(from, stretch.from); i < Math.min(to, stretch.to); i++) {
+                int length = source.pathOffsets[i + 1] - source.pathOffsets[i];
+                int partition = partitionIdOf(source.partitionValues(), source.partitionId(i));
+                int at = add(
+                        source.row(i), length, source.size(i), source.modificationTime(i), source.flags(i), partition);
+                System.arraycopy(source.pathBytes, source.pathOffsets[i], pathBytes, at, length);
+            }
+            endStretch(stretch.run);
+        }
+    }
+
+    public boolean hasVectors() {
+        int all = 0;
+        for (int i = 0; i < count; i++) {
+            all |= partitionsAndFlags[i];
+        }
+        return RowBatch.hasVector(all);
+    }
+
+    public Run runOf(int entry) {
+        int stretch = 0;
+        while (stretches.get(stretch).to <= entry) {
+            stretch++;
+        }
+        return stretches.get(stretch).run;
+    }
+
     /** The id of these partition values, for {@link #add}. */
     public int partitionIdOf(byte[] text, int start, int length) {
         return partitions.idOf(text, start, length);

@@ -81,7 +81,7 @@ public final class Part {
     /** A stream's bounds in each block. */
     public Bounds bounds(StreamId stream) {
         int section = footer.sectionOf(stream);
-        if (section < 0) {
+        if (section < 0 || stream.equals(StreamId.VECTORS)) {
             return Bounds.empty(stream.kind(), blockCount());
         }
         if (blockCount() == 1) {

@@ -17,6 +17,9 @@ public final class RowBatch {
     public static final int DATA_CHANGE = 1;
     /** Flag: the path lies under the table's read-only root. */
     public static final int EXTERNAL = 2;
+
+    /** Flag: the row has a value in {@link StreamId#VECTORS} and {@link StreamId#DELETED_ROWS}. */
+    public static final int HAS_VECTOR = 4;
     /** Flag: its writer states that the file has the table's field ids, types and partition columns, and nothing else. */
     public static final int CONFORMS = 8;
 
@@ -35,6 +38,10 @@ public final class RowBatch {
     private int[] codes = {};
     /** Streams are mostly asked for in order. Only a guess, so readers may race for it. */
     private int nextPosition;
+
+    public static boolean hasVector(int flags) {
+        return (flags & HAS_VECTOR) != 0;
+    }
 
     /** Adds an entry with {@link #DATA_CHANGE} and no partition values, and returns its row. */
     public int addEntry(String path, long size, long modificationTime) {

@@ -138,6 +138,19 @@ final class RunVerifier {
             });
             verifyMarks(part, block, marks);
         }
+        if (unchecked.remove(StreamId.VECTORS)) {
+            int first = part.blockFirstRow(block);
+            part.forEachStrip(
+                    Band.OF_VECTORS,
+                    block,
+                    strip -> blocks.read(
+                            part,
+                            StreamId.VECTORS,
+                            block,
+                            strip.firstRow() - first,
+                            strip.endRow() - first,
+                            vectors[Kind.BYTES.code()]));
+        }
         for (StreamId stream : unchecked) {
             Vector values = vectors[stream.kind().code()];
             blocks.read(part, stream, block, values);

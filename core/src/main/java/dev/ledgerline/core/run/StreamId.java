@@ -19,6 +19,11 @@ public record StreamId(Role role, int column, Kind kind) {
 
     public static final StreamId REASONS = new StreamId(Role.REASON, 0, Kind.BYTES);
 
+    /** Its values are long, so it has a band of its own, short strips and no bounds. */
+    public static final StreamId VECTORS = new StreamId(Role.DELETED, 0, Kind.BYTES);
+
+    public static final StreamId DELETED_ROWS = new StreamId(Role.DELETED, 0, Kind.LONG);
+
     /** A role's bits beyond the first three lie above the column, so the codes of the first eight are as they were. */
     private static final int HIGH_ROLE_SHIFT = 21;
 
@@ -36,7 +41,9 @@ public record StreamId(Role role, int column, Kind kind) {
         OUTCOME,
         REASON,
         /** Only in a {@link RowBatch}: a row's key hashes, five bytes each. A run has them in its key index. */
-        KEYS;
+        KEYS,
+        /** A file's deletion vector as bytes, and as a long how many rows that deletes. */
+        DELETED;
 
         public boolean isOfLeaf() {
             return this == MIN || this == MAX || this == NULL_COUNT;

@@ -115,10 +115,11 @@ final class StreamMerger {
         int step = Math.max(
                 Layout.BLOCK_ROWS,
                 Integer.highestOneBit(Math.min(scattered.size() * Layout.TILE_ROWS, targets.length / STEPS_PER_PART)));
+        int shortestStep = band.number == Band.OF_VECTORS ? 1 : Layout.TILE_ROWS;
         for (int from = firstRow; from < endRow; ) {
             pause.run();
             int to = Math.min(endRow, from + step);
-            if (gather(band, from, to, step > Layout.TILE_ROWS ? MOST_TEXT_BYTES : Long.MAX_VALUE)) {
+            if (gather(band, from, to, step > shortestStep ? MOST_TEXT_BYTES : Long.MAX_VALUE)) {
                 part.writeBand(band, from, to, null, 0);
                 from = to;
             } else {

@@ -13,6 +13,9 @@ final class TileWriter {
     /** So is one that needs more padding than this, and than an eighth of its content, as around an outlier. */
     private static final int FREE_PADDING_BYTES = 4 << 10;
 
+    /** A tile is read whole, so one with more of deletion vectors is cut into strips of fewer rows. */
+    private static final int MOST_VECTOR_BYTES = 64 << 10;
+
     private final ObjectWriter out;
     private final VectorEncoder encoder;
     private final SortedMap<Integer, Strip> strips = new TreeMap<>();
@@ -47,8 +50,11 @@ final class TileWriter {
 
     /** The values are at {@code order[from...]} of the band's vectors, or at {@code from...} without an order. */
     void write(Band band, Rows rows, int @Nullable [] order, int from) {
-        if (rows.tiles() > 1 && textBytes(band, order, from, from + rows.count) > MOST_TEXT_BYTES) {
-            int half = rows.tiles() / 2 * Layout.TILE_ROWS;
+        boolean isOfVectors = band.number == Band.OF_VECTORS;
+        int half = rows.tiles() > 1 ? rows.tiles() / 2 * Layout.TILE_ROWS : isOfVectors ? rows.count / 2 : 0;
+        if (half > 0
+                && textBytes(band, order, from, from + rows.count)
+                        > (isOfVectors ? MOST_VECTOR_BYTES : MOST_TEXT_BYTES)) {
             write(band, new Rows(rows.block, rows.startsBlock, rows.first, half), order, from);
             write(band, new Rows(rows.block, false, rows.first + half, rows.count - half), order, from + half);
             return;
@@ -79,7 +85,7 @@ final class TileWriter {
         });
         for (StreamId stream : streams) {
             Bounds stated = part.bounds(stream);
-            if (stated.lowest().isPresent(source.block())) {
+            if (band == Band.OF_VECTORS || stated.lowest().isPresent(source.block())) {
                 boundsOf(stream).cover(block, stated, source.block(), source.block() + 1);
             }
         }
@@ -106,7 +112,10 @@ final class TileWriter {
         for (int tile = 0, tiles = rows.tiles(); tile < tiles; tile++) {
             int first = from + tile * Layout.TILE_ROWS;
             int present = encoder.select(values, order, first, Math.min(from + rows.count, first + Layout.TILE_ROWS));
-            if (present > 0) {
+            if (present > 0 && band.number == Band.OF_VECTORS) {
+                encoder.write(values, vectors);
+                boundsOf(StreamId.VECTORS).extendTo(rows.block + 1);
+            } else if (present > 0) {
                 if (values instanceof BytesVector text) {
                     Limits.checkValues(text, encoder.presentRows(), present);
                 }

@@ -96,7 +96,7 @@ final class CommitHistory {
     private CommitInfo creationInfo(TableState head) {
         Instant time =
                 Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
-        return new CommitInfo(0, time, "create", null, null, 0, 0, false);
+        return new CommitInfo(0, time, "create", null, null, 0, 0, false, 0);
     }
 
     private List<Run> open(List<RunRef> refs) {

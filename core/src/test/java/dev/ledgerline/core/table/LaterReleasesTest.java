@@ -65,7 +65,7 @@ class LaterReleasesTest {
 
         assertRefused(ErrorCode.INTERNAL, () -> cluster.start().version())
                 .hasMessageContaining("cannot read")
-                .hasMessageContaining("deletion-vectors. Upgrade Ledgerline");
+                .hasMessageContaining("row-lineage. Upgrade Ledgerline");
         assertThat(cluster.store.objects().names()).isEqualTo(before);
     }
 
@@ -79,7 +79,7 @@ class LaterReleasesTest {
         node.assertCurrent();
         assertRefused(ErrorCode.INTERNAL, () -> node.send(Edit.add("a", 1), CommitOptions.NONE))
                 .hasMessageContaining("cannot write")
-                .hasMessageContaining("deletion-vectors");
+                .hasMessageContaining("row-lineage");
         assertRefused(ErrorCode.INTERNAL, () -> node.table().vacuum().run(false, path -> {}));
         assertRefused(ErrorCode.INTERNAL, () -> TableFixture.takeOver(node.table()));
         node.ledger.tidy();
@@ -99,9 +99,9 @@ class LaterReleasesTest {
     private void require(String list, boolean fromTheSlots) {
         rewrite("log/", body -> body.findValues("features")
                 .forEach(entry ->
-                        entry.withArray(JsonPointer.compile("/f/" + list)).add("deletion-vectors")));
+                        entry.withArray(JsonPointer.compile("/f/" + list)).add("row-lineage")));
         rewrite("checkpoints/", root -> root.withArray(JsonPointer.compile("/f/" + list))
-                .add("deletion-vectors"));
+                .add("row-lineage"));
         if (fromTheSlots) {
             cluster.store.objects().delete(cluster.objects("checkpoints/"));
         }

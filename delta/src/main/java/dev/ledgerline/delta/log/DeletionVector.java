@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Z85;
 import dev.ledgerline.core.store.Store;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -20,8 +21,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 public record DeletionVector(String storageType, String pathOrInline, long offset, int sizeBytes, long cardinality) {
     private static final int MAGIC = 1681511377;
     private static final int UUID_LETTERS = 20;
-    private static final String Z85 =
-            "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#";
 
     /** The vector of an add or a remove, if it has one. */
     public static @Nullable DeletionVector of(JsonNode fileAction) {
@@ -44,7 +43,7 @@ public record DeletionVector(String storageType, String pathOrInline, long offse
     /** The positions of the deleted rows. */
     public Roaring64NavigableMap load(Store table) {
         try {
-            byte[] bytes = storageType.equals("i") ? decodeZ85(pathOrInline).array() : readStored(table);
+            byte[] bytes = storageType.equals("i") ? Z85.decode(pathOrInline) : readStored(table);
             DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
             if (Integer.reverseBytes(in.readInt()) != MAGIC) {
                 throw new IOException("its format is unknown");
@@ -55,7 +54,7 @@ public record DeletionVector(String storageType, String pathOrInline, long offse
                 throw new IOException("it does not hold as many rows as the log says");
             }
             return rows;
-        } catch (IOException | IndexOutOfBoundsException | BufferUnderflowException e) {
+        } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
             throw new LedgerlineException(
                     ErrorCode.BAD_REQUEST,
                     "The deletion vector '" + pathOrInline + "' cannot be read: " + e.getMessage()
@@ -84,25 +83,8 @@ public record DeletionVector(String storageType, String pathOrInline, long offse
 
     private String nameFromUuid() throws IOException {
         int folderLength = pathOrInline.length() - UUID_LETTERS;
-        ByteBuffer uuid = decodeZ85(pathOrInline.substring(folderLength));
+        ByteBuffer uuid = ByteBuffer.wrap(Z85.decode(pathOrInline.substring(folderLength)));
         return (folderLength == 0 ? "" : pathOrInline.substring(0, folderLength) + "/") + "deletion_vector_"
                 + new UUID(uuid.getLong(), uuid.getLong()) + ".bin";
-    }
-
-    private static ByteBuffer decodeZ85(String text) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(text.length() / 5 * Integer.BYTES);
-        long word = 0;
-        for (int i = 0; i < text.length(); i++) {
-            int digit = Z85.indexOf(text.charAt(i));
-            if (digit < 0) {
-                throw new IOException("it is not Z85 text");
-            }
-            word = word * Z85.length() + digit;
-            if (i % 5 == 4) {
-                bytes.putInt((int) word);
-                word = 0;
-            }
-        }
-        return bytes.flip();
     }
 }

@@ -28,7 +28,7 @@ public record Access(Role role, @Nullable String name, List<String> tables) {
     }
 
     public Sender sender() {
-        return new Sender(name, !role.includes(Role.WRITE));
+        return new Sender(name, !role.includes(Role.WRITE), false);
     }
 
     /** @param table as in the path, so perhaps with Iceberg's {@code @VERSION}; empty if the route names none */

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionWriter;
@@ -14,6 +15,7 @@ import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.Staging;
+import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.table.CommitView;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Listing;
@@ -44,6 +46,7 @@ final class CommitLines implements Listing.Source {
     private final Table table;
     private final long lastVersion;
     private final boolean framed;
+    private final StoredVectors vectors = new StoredVectors();
     private final JsonBuffer out = new JsonBuffer(4 << 10);
     private final Deque<CommitView> commits = new ArrayDeque<>();
     private final Deque<Unsent> runs = new ArrayDeque<>();
@@ -60,6 +63,7 @@ final class CommitLines implements Listing.Source {
     private long rowsToSkip;
     private long rowsToSend = Long.MAX_VALUE;
     private boolean ended;
+    private boolean readerKnowsVectors;
 
     private record Unsent(Run run, boolean adds) {}
 
@@ -99,6 +103,12 @@ final class CommitLines implements Listing.Source {
     /** Puts a commit line before each version's actions, and an end line after the last. */
     static CommitLines feed(Resources resources, Table table, long afterVersion, long lastVersion) {
         return new CommitLines(resources, table, afterVersion, lastVersion, true);
+    }
+
+    /** Otherwise it fails at the first add that has a deletion vector, and at removes, whose files may have had one. */
+    CommitLines knowingVectors(boolean knows) {
+        readerKnowsVectors = knows;
+        return this;
     }
 
     @Override
@@ -173,7 +183,11 @@ final class CommitLines implements Listing.Source {
             nextRow = 0;
             return;
         }
-        int count = affordableRows(current, wanted);
+        if (!readerKnowsVectors
+                && (unsent.adds ? StoredVectors.mayBeIn(unsent.run) : current.definition.writesDeletionVectors())) {
+            throw DeletionVector.unknownToReader();
+        }
+        int count = vectors.rowsInStep(unsent.run, nextRow, affordableRows(current, wanted));
         RoaringBitmap rows = RoaringBitmap.bitmapOfRange(nextRow, (long) nextRow + count);
         if (unsent.adds) {
             current.writer.committedAdds(unsent.run, rows, out);

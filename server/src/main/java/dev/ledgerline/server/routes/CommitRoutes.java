@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits and restores. */
 record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
-            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter&schemaVersion";
+            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter&schemaVersion&byRow";
 
     record RestoreRequest(@Nullable Long version) {}
 
@@ -90,6 +90,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         }
         requireWith(query, "where", "readVersion");
         requireWith(query, "isolation", "readVersion");
+        requireWith(query, "byRow", "readVersion");
         requireWith(query, "app", "epoch");
         requireWith(query, "epoch", "app");
         requireWith(query, "fingerprint", "epoch");
@@ -108,7 +109,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 Tables.storedAfter(exchange),
                 query.optionalNames("besideMerges"),
                 query.optionalNumber("schemaVersion"),
-                exchange.access().sender());
+                query.flag("byRow"),
+                ClientFeatures.sender(exchange));
     }
 
     static @Nullable String keyOf(Exchange exchange) {

@@ -39,8 +39,9 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
         long limit = exchange.query().numberOr(Long.MAX_VALUE, "limit", 1, Long.MAX_VALUE);
         exchange.runIn(lanes.reads(), () -> {
             Table table = tables.open(exchange);
-            Listing actions = reader ->
-                    reader.accept(CommitLines.actionsOf(tables.resources(), table, version, skip, limit, end));
+            Listing actions =
+                    reader -> reader.accept(CommitLines.actionsOf(tables.resources(), table, version, skip, limit, end)
+                            .knowingVectors(ClientFeatures.knowsVectors(exchange)));
             if (end) {
                 ListingReply.send(exchange, MediaTypes.JSON_LINES, actions);
             } else {
@@ -88,6 +89,7 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
         ListingReply.send(
                 exchange,
                 MediaTypes.JSON_LINES,
-                reader -> reader.accept(CommitLines.feed(tables.resources(), table, from, last)));
+                reader -> reader.accept(CommitLines.feed(tables.resources(), table, from, last)
+                        .knowingVectors(ClientFeatures.knowsVectors(exchange))));
     }
 }

@@ -31,7 +31,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 Route.of("listMerges", "GET " + MERGES, Role.READ, this::list),
                 Route.of("describeMerge", "GET " + MERGE, Role.READ, this::describe),
                 Route.of("abandonMerge", "DELETE " + MERGE, Role.WRITE, this::abandon),
-                Route.of("commitMerge", "POST " + MERGE + "/commit?storedAfter", Role.WRITE, this::commit),
+                Route.of("commitMerge", "POST " + MERGE + "/commit?storedAfter&byRow", Role.WRITE, this::commit),
                 Route.of("readTask", "GET " + TASK + "?stats&statsColumns", Role.READ, this::readTask),
                 Route.of("putResult", "PUT " + TASK + "/result?schemaVersion", Role.WRITE, this::putResult),
                 Route.of("renewLease", "POST " + TASK + "/lease", Role.WRITE, this::renewLease),
@@ -77,7 +77,8 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private void commit(Exchange exchange) {
         CommitOptions stated = CommitOptions.NONE
                 .withStoredAfter(Tables.storedAfter(exchange))
-                .withSender(exchange.access().sender());
+                .withByRow(exchange.query().flag("byRow"))
+                .withSender(ClientFeatures.sender(exchange));
         exchange.runIn(
                 lanes.heavy(),
                 () -> Tables.sendVersion(exchange, 200, merges(exchange).commit(id(exchange), stated)));

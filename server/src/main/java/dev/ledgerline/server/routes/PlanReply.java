@@ -1,11 +1,13 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.PlanFormat;
 import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.plan.WithoutVectors;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
@@ -50,10 +52,15 @@ final class PlanReply {
                     case MediaTypes.ARROW -> PlanFormat.arrow(view.definition(), view.version(), chosen);
                     default -> PlanFormat.jsonLines(view.definition(), view.version(), chosen);
                 };
+        boolean knowsVectors = ClientFeatures.knowsVectors(exchange);
+        if (!knowsVectors && view.definition().writesDeletionVectors()) {
+            throw DeletionVector.unknownToReader();
+        }
+        PlanFormat allowed = knowsVectors ? format : new WithoutVectors(format);
         Listing.Source source = ScanSource.open(
                 table,
                 planner.parse(where, columns),
-                condition -> planner.scan(candidates(table, view, condition, range), condition, range, format));
+                condition -> planner.scan(candidates(table, view, condition, range), condition, range, allowed));
         return !mediaType.equals(MediaTypes.JSON_LINES) && !exchange.hasChunks() ? new UnalignedPieces(source) : source;
     }
 

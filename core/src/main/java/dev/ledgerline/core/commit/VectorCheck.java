@@ -1,0 +1,263 @@
+package dev.ledgerline.core.commit;
+
+import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Spill;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.run.BlockReader;
+import dev.ledgerline.core.run.DeletedRows;
+import dev.ledgerline.core.run.Duplicates;
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunMerger;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.RunWriter;
+import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.run.StoredVectors;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.snapshot.Resolution;
+import dev.ledgerline.core.snapshot.Rows;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.state.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Keeps a commit from bringing back rows that deletion vectors have deleted, and joins its vectors with those that others
+ * have committed for the same files since it read them. Not thread-safe.
+ */
+final class VectorCheck {
+    private static final int BATCH_BYTES = 256 << 10;
+
+    private final Storage storage;
+    private final CommitRequest request;
+    private final Resolution resolution;
+    private @Nullable List<RunRef> runsWithVectors;
+    private @Nullable Basis basis;
+    private Verdict verdict;
+
+    /** @param change has the request's paths and digest, so all that was found out about that holds for it too */
+    record Verdict(
+            Change change,
+            Entry.@Nullable Vectors vectors,
+            @Nullable String conflict) {}
+
+    /** All that a verdict depends on. */
+    private record Basis(List<Rows> replaced, List<Rows> removed, long markedSinceRead) {}
+
+    private record Version(Run run, int row, int flags, long size) {}
+
+    VectorCheck(Storage storage, CommitRequest request, Resolution resolution) {
+        this.storage = storage;
+        this.request = request;
+        this.resolution = resolution;
+        this.verdict = new Verdict(request.change(), null, null);
+    }
+
+    /** Like {@link #judge}, but throws if the commit cannot follow {@code draft}. */
+    Verdict require(TableState draft, @Nullable ReadCheck read) {
+        if (!runsWithVectors().isEmpty() && !draft.definition().writesDeletionVectors()) {
+            String reason =
+                    "An add has a \"deletionVector\", and the table's deletion vectors are off. Nothing was written."
+                            + " Rewrite the file without the deleted rows, or run 'alter --deletion-vectors'.";
+            throw draft.definition().mayHaveDeletionVectors()
+                    ? LedgerlineException.conflict(reason, draft.version())
+                    : LedgerlineException.badRequest(reason);
+        }
+        Verdict found = judge(draft, read);
+        if (found.conflict != null) {
+            throw LedgerlineException.conflict(found.conflict + " Nothing was written.", draft.version());
+        }
+        return found;
+    }
+
+    /** Quick if the files that the commit ends are where they were at the last call. */
+    Verdict judge(TableState state, @Nullable ReadCheck read) {
+        if (runsWithVectors().isEmpty() && !state.definition().mayHaveDeletionVectors()) {
+            return verdict;
+        }
+        List<MaskedRun> asRead = read == null ? List.of() : read.markedFiles();
+        Basis now = new Basis(
+                resolution.adds().liveRowsIn(state.files()),
+                request.options().sender().knowsVectors()
+                        ? List.of()
+                        : resolution.removes().liveRowsIn(state.files()),
+                asRead.stream().mapToLong(MaskedRun::liveRows).sum());
+        if (!now.equals(basis)) {
+            String unknown = firstWithVector(state.files().openOnly(now.removed, storage));
+            verdict = unknown == null
+                    ? compare(asRead, state.files().openOnly(now.replaced, storage), state.slot())
+                    : refusal("The file " + unknown
+                            + " has a deletion vector, and this writer does not say that it knows them."
+                            + " Upgrade it, or send '" + DeletionVector.HEADER + ": " + DeletionVector.FEATURE
+                            + "' (--deletion-vectors).");
+            basis = now;
+        }
+        return verdict;
+    }
+
+    private List<RunRef> runsWithVectors() {
+        if (runsWithVectors == null) {
+            runsWithVectors = request.change().adds().stream()
+                    .filter(run -> StoredVectors.mayBeIn(storage.runs().open(run)))
+                    .toList();
+        }
+        return runsWithVectors;
+    }
+
+    private static @Nullable String firstWithVector(List<MaskedRun> files) {
+        for (MaskedRun some : files) {
+            for (KeyMerge entries = new KeyMerge(List.of(some), 0);
+                    StoredVectors.mayBeIn(some.run()) && entries.advance(); ) {
+                if (RowBatch.hasVector(entries.cursor().flags())) {
+                    return entries.cursor().path();
+                }
+            }
+        }
+        return null;
+    }
+
+    private Verdict refusal(String reason) {
+        return new Verdict(request.change(), null, reason);
+    }
+
+    private Verdict compare(List<MaskedRun> asRead, List<MaskedRun> live, long slot) {
+        if (runsWithVectors().isEmpty() && live.stream().noneMatch(some -> StoredVectors.mayBeIn(some.run()))) {
+            return new Verdict(request.change(), null, null);
+        }
+        try (Spill spill = storage.resources().disk().newSpill()) {
+            Runs scratch = new Runs(spill, storage.resources());
+            Comparison comparison;
+            RunRef joined;
+            try (RunWriter writer = scratch.writer(slot, ChangeBuilder.INLINE_LIMIT_BYTES, MemoryBudget.Use.COMMIT)) {
+                comparison = new Comparison(writer);
+                String conflict = comparison.run(asRead, live);
+                if (conflict != null) {
+                    return refusal(conflict);
+                }
+                joined = writer.finish();
+            }
+            return new Verdict(
+                    joined == null ? request.change() : amended(MaskedRun.whole(scratch.open(joined)), slot),
+                    runsWithVectors().isEmpty()
+                            ? null
+                            : new Entry.Vectors(comparison.withVectors, comparison.onlyDeletes),
+                    null);
+        }
+    }
+
+    /** The change, with the joined entries in place of its own for those paths. */
+    private Change amended(MaskedRun joined, long slot) {
+        List<MaskedRun> inputs = new ArrayList<>(storage.openWhole(runsWithVectors()));
+        inputs.add(joined);
+        Change change = request.change();
+        List<RunRef> adds = new ArrayList<>(change.adds());
+        adds.removeAll(runsWithVectors());
+        adds.add(Objects.requireNonNull(RunMerger.merge(
+                inputs,
+                storage.runs(),
+                slot,
+                ChangeBuilder.INLINE_LIMIT_BYTES,
+                Duplicates.NEWEST_WINS,
+                MemoryBudget.Use.COMMIT,
+                Cores.Priority.BACKGROUND)));
+        return new Change(adds, change.removes(), change.dataChange(), change.digest());
+    }
+
+    /** One pass over the adds, each beside the entry that its writer read and the one that is live. */
+    private final class Comparison {
+        private final StoredVectors vectors = new StoredVectors();
+        private final BlockReader reader = new BlockReader();
+        private final RowBatch batch = new RowBatch();
+        private final RunWriter joined;
+        private boolean onlyDeletes = true;
+        private long withVectors;
+
+        Comparison(RunWriter joined) {
+            this.joined = joined;
+        }
+
+        /** Returns why the commit conflicts, or null. */
+        @Nullable
+        String run(List<MaskedRun> asRead, List<MaskedRun> replaced) {
+            List<MaskedRun> inputs = Stream.of(
+                            asRead, replaced, storage.openWhole(request.change().adds()))
+                    .flatMap(List::stream)
+                    .toList();
+            Version read = null;
+            Version live = null;
+            for (KeyMerge entries = new KeyMerge(inputs, 0); entries.advance(); ) {
+                EntryCursor entry = entries.cursor();
+                Version file =
+                        new Version(inputs.get(entries.source()).run(), entry.row(), entry.flags(), entry.size());
+                if (!entries.sameAsPrevious()) {
+                    read = null;
+                    live = null;
+                }
+                if (entries.source() < asRead.size()) {
+                    read = file;
+                } else if (entries.source() < asRead.size() + replaced.size()) {
+                    live = file;
+                } else {
+                    String fault = faultOf(file, read, live);
+                    if (fault != null) {
+                        return "The add of " + entry.path() + " " + fault + ". Plan again.";
+                    }
+                }
+            }
+            joined.append(batch);
+            return null;
+        }
+
+        private @Nullable String faultOf(Version add, @Nullable Version read, @Nullable Version live) {
+            boolean isSameFile = live != null && live.size == add.size;
+            if (RowBatch.hasVector(add.flags)) {
+                withVectors++;
+                onlyDeletes &= isSameFile;
+            }
+            if (live == null || !RowBatch.hasVector(live.flags)) {
+                return null;
+            }
+            RoaringBitmap own = deletedIn(add);
+            RoaringBitmap known = deletedIn(read == null ? live : read);
+            if (!isSameFile || !own.contains(known)) {
+                return "would bring back rows that its deletion vector has deleted";
+            } else if (read == null) {
+                return null;
+            }
+            RoaringBitmap all = deletedIn(live);
+            own.andNot(known);
+            if (RoaringBitmap.intersects(own, all)) {
+                return "deletes a row that a later commit has deleted or changed";
+            }
+            all.or(own);
+            DeletionVector union = DeletedRows.toVector(all);
+            if (union == null) {
+                return "has a deletion vector that is too long together with a later commit's";
+            }
+            reader.readRows(add.run, new int[] {add.row}, 0, 1, batch);
+            StoredVectors.set(batch, batch.rows() - 1, union);
+            if (batch.textBytes()
+                            + (long) Long.BYTES * batch.rows() * batch.streams().size()
+                    > BATCH_BYTES) {
+                joined.append(batch);
+                batch.clear();
+            }
+            return null;
+        }
+
+        private RoaringBitmap deletedIn(Version file) {
+            return DeletedRows.of(vectors.read(file.run, file.row, file.flags));
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.ledgerline.server.routes;
+
+import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.Sender;
+import dev.ledgerline.server.http.Exchange;
+import java.util.stream.Stream;
+
+/** What a client says that it knows. */
+final class ClientFeatures {
+    private ClientFeatures() {}
+
+    static boolean knowsVectors(Exchange exchange) {
+        String features = exchange.header(DeletionVector.HEADER);
+        return features != null
+                && Stream.of(features.split(",", -1)).map(String::strip).anyMatch(DeletionVector.FEATURE::equals);
+    }
+
+    static Sender sender(Exchange exchange) {
+        return exchange.access().sender().knowingVectors(knowsVectors(exchange));
+    }
+}
