@@ -215,8 +215,7 @@ public final class Compactor {
             List<LiveRun> stored = state.files().runs().stream()
                     .filter(run -> isNew.test(run.ref()))
                     .toList();
-            int maxWeight = CompactionPolicy.largestRunWeight(state.files());
-            List<List<LiveRun>> windows = CompactionPolicy.windows(stored, LiveRun::liveWeight, maxWeight);
+            List<List<LiveRun>> windows = CompactionPolicy.everyWindow(stored, state.files());
             int atOnce = board.hasWorkers() ? windows.size() : hasRoomForSeveral() ? WINDOWS_AT_ONCE : 1;
             storage.resources()
                     .cores()
@@ -344,7 +343,7 @@ public final class Compactor {
 
         for (LiveRun output : merged.outputs()) {
             RunRef run = output.ref();
-            indexing.prepare(run);
+            indexing.prepare(run, inputs);
             previews(Size.of(run.weight())).show(run, () -> indexing.fetch(run));
         }
         return Relayout.ofFiles(bornSlot, merged);

@@ -129,7 +129,7 @@ public final class ColumnIndex {
     /** Reads every page from the store, and throws {@link CorruptException} unless it is as it was written. */
     public void verify() {
         head.pieces.names().forEach(store instanceof BlockCache blocks ? blocks::forgetBlocks : store::distrust);
-        new IndexReader(true, null).readAll(this);
+        new IndexReader(true, null).forEachLeaf(this, sound -> {});
     }
 
     /** The head comes first. */

@@ -4,11 +4,16 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.runtime.Effort;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Builds and stores the index of one run and column, on the caller's thread. */
 public final class IndexBuilder {
@@ -67,11 +72,74 @@ public final class IndexBuilder {
             Reservation memory,
             Resources resources,
             Runnable betweenSlices) {
+        long bytes = Math.max(leastBytes(run.rows()), Math.min(memory.bytes(), usefulBytes(run.rows())));
+        return writeInTurn(run, column, withEntries, home, resources, tree -> {
+            RunRecords source = new RunRecords(run, column, withEntries);
+            new CurveSorter(
+                            column,
+                            source.unbounded().partitionColumns,
+                            bytes - fixedBytes(run.rows()),
+                            resources.disk(),
+                            tree,
+                            betweenSlices)
+                    .sort(source);
+            return source;
+        });
+    }
+
+    /**
+     * Like {@link #build} and several times as fast, for a run that holds just the live rows of {@code origin}.
+     *
+     * @return null if the origin has no sound index of the column in {@code home}, or the memory is too little
+     */
+    public static @Nullable ColumnIndex derive(
+            Run run,
+            MaskedRun origin,
+            FacetStreams column,
+            Store home,
+            Reservation memory,
+            Resources resources,
+            Runnable betweenSlices) {
+        if (origin.liveRows() != run.rows()) {
+            throw new IllegalArgumentException("Run " + run.ref().id() + " is not what is left of run "
+                    + origin.run().ref().id() + ".");
+        }
+        if (SurvivingRecords.FIXED_BYTES + Renumbering.bytesFor(origin.run().rows()) > memory.bytes()) {
+            return null;
+        }
+        try {
+            ColumnIndex old = ColumnIndex.open(origin.run().ref(), column, home);
+            return old == null
+                    ? null
+                    : writeInTurn(run, column, true, home, resources, tree -> {
+                        SurvivingRecords survivors = new SurvivingRecords(old, new Renumbering(origin));
+                        survivors.addTo(tree, betweenSlices);
+                        return survivors;
+                    });
+        } catch (CorruptException damage) {
+            LoggerFactory.getLogger(IndexBuilder.class).debug("An index is built from its run: {}", damage.detail());
+            return null;
+        }
+    }
+
+    private static ColumnIndex writeInTurn(
+            Run run,
+            FacetStreams column,
+            boolean withEntries,
+            Store home,
+            Resources resources,
+            Function<TreeWriter, IndexContent> fill) {
         return resources
                 .cores()
                 .inTurn(
                         withEntries ? Effort.costly() : Effort.aheadOfBulk(),
-                        () -> write(run, column, withEntries, home, memory, resources, betweenSlices));
+                        () -> write(
+                                run,
+                                column,
+                                withEntries,
+                                home,
+                                resources.platform().randomLong(),
+                                fill));
     }
 
     private static ColumnIndex write(
@@ -79,25 +147,13 @@ public final class IndexBuilder {
             FacetStreams column,
             boolean withEntries,
             Store home,
-            Reservation memory,
-            Resources resources,
-            Runnable betweenSlices) {
+            long nonce,
+            Function<TreeWriter, IndexContent> fill) {
         String name = ColumnIndex.headName(run.ref().id(), column);
-        long bytes = Math.max(leastBytes(run.rows()), Math.min(memory.bytes(), usefulBytes(run.rows())));
         byte[] head;
-        try (PieceWriter pieces =
-                new PieceWriter(home, name, resources.platform().randomLong())) {
-            RunRecords source = new RunRecords(run, column, withEntries);
+        try (PieceWriter pieces = new PieceWriter(home, name, nonce)) {
             TreeWriter tree = new TreeWriter(column, withEntries, pieces);
-            new CurveSorter(
-                            column,
-                            source.partitions.size(),
-                            bytes - fixedBytes(run.rows()),
-                            resources.disk(),
-                            tree,
-                            betweenSlices)
-                    .sort(source);
-            head = IndexHead.write(run.ref(), column, source, tree, pieces);
+            head = IndexHead.write(run.ref(), column, fill.apply(tree), tree, pieces);
             // Even a create that fails may land later.
             pieces.keep();
         }

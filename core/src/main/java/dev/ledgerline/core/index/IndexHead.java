@@ -48,6 +48,9 @@ final class IndexHead {
 
     final int storedBytes;
 
+    /** What {@link IndexContent#writeLegend} wrote. */
+    private final ByteSource legend;
+
     /** @throws CorruptException unless it is sound, and of this run and column */
     static IndexHead read(byte[] object, RunRef run, FacetStreams column, Store store) {
         String name = ColumnIndex.headName(run.id(), column);
@@ -68,16 +71,12 @@ final class IndexHead {
     }
 
     /** Ends the tree, stores its pieces, and returns the head. */
-    static byte[] write(RunRef run, FacetStreams column, RunRecords source, TreeWriter tree, PieceWriter pieces) {
+    static byte[] write(RunRef run, FacetStreams column, IndexContent content, TreeWriter tree, PieceWriter pieces) {
         ByteSink out = identityOf(run, column);
         tree.finish(out);
         pieces.finish(out);
-        out.writeVarint(source.blocks.omittedHull().size());
-        source.blocks.omittedHull().pack(out);
-        source.texts.shapes().writeTo(out);
-        out.writeVarint(source.partitions.size());
-        source.partitions.forEach(ids -> ids.writeTo(out));
-        writeLeaves(source.unbounded, tree.leaves, out);
+        content.writeLegend(out);
+        writeLeaves(content.unbounded(), tree.leaves, out);
         out.writeInt(Pieces.checksum(out.bytes, 0, out.size));
         return Arrays.copyOf(out.bytes, out.size);
     }
@@ -89,9 +88,11 @@ final class IndexHead {
         rootHulls = PackedIntervals.create(byteKeys).open(in, in.readCount(MOST_ROOT_ENTRIES));
         rootAddresses = PackedNumbers.readFrom(in, rootHulls.size());
         pieces = new Pieces(store, name, in);
+        int legendStart = in.position;
         omitted = PackedIntervals.create(byteKeys).open(in, in.readCount(1));
         shapes = TextShapes.readFrom(in);
         partitions = readList(in, PartitionColumn::readFrom);
+        legend = new ByteSource().wrap(in.bytes, legendStart, in.position);
         unbounded = readList(in, IndexHead::readLeaf);
         storedBytes = in.limit + Integer.BYTES;
     }
@@ -135,6 +136,10 @@ final class IndexHead {
             elements.add(element.apply(in));
         }
         return List.copyOf(elements);
+    }
+
+    void copyLegendTo(ByteSink out) {
+        out.write(legend.bytes, legend.position, legend.remaining());
     }
 
     long retainedBytes() {

@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.PackedNumbers;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,17 +155,20 @@ public final class IndexReader {
         return held.wrap(page, 0, page.length - ByteSource.SLACK_BYTES);
     }
 
-    void readAll(ColumnIndex index) {
+    /** Visits the tree's leaves in order, or throws {@link CorruptException}. */
+    void forEachLeaf(ColumnIndex index, Consumer<ByteSource> visitor) {
         IndexHead head = index.head;
         long[] underRoot = new long[head.rootHulls.size()];
         head.rootAddresses.unpack(0, underRoot.length, underRoot);
-        PageReader leafPages = new PageReader(true);
+        PageReader leafPages = new PageReader(pages.fromStore);
         pages.read(head.pieces, underRoot, 0, underRoot.length, (branch, page) -> {
             if (head.hasBranches) {
                 PackedNumbers offsets = openBranch(page, keysOf(index));
                 long[] leaves = new long[keysOf(index).size()];
                 Arrays.setAll(leaves, i -> leafAddress(underRoot[branch], offsets, i));
-                leafPages.read(head.pieces, leaves, 0, leaves.length, (i, sound) -> {});
+                leafPages.read(head.pieces, leaves, 0, leaves.length, (i, found) -> visitor.accept(found));
+            } else {
+                visitor.accept(page);
             }
         });
     }

@@ -7,11 +7,13 @@ import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.memory.Sizes;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds indexes on its callers' threads. They take turns, so that all stay within a fixed part of the plans' memory and
@@ -60,6 +62,11 @@ public final class Indexer implements AutoCloseable {
      * @param patience how long to wait for a turn before refusing with {@code busy}
      */
     public void build(Run run, FacetStreams column, Duration patience) {
+        build(run, null, column, patience);
+    }
+
+    /** The same, and quicker if {@code run} holds just the live rows of an indexed {@code origin}. */
+    public void build(Run run, @Nullable MaskedRun origin, FacetStreams column, Duration patience) {
         if (indexes.open(run, column) != null) {
             return;
         }
@@ -71,7 +78,7 @@ public final class Indexer implements AutoCloseable {
         boolean isFirst = underWay.add(name);
         try {
             if (isFirst && indexes.find(run, column) == null) {
-                build(run, column, lane);
+                build(run, origin, column, lane);
             }
         } finally {
             if (isFirst) {
@@ -81,7 +88,7 @@ public final class Indexer implements AutoCloseable {
         }
     }
 
-    private void build(Run run, FacetStreams column, Lane lane) {
+    private void build(Run run, @Nullable MaskedRun origin, FacetStreams column, Lane lane) {
         long useful = IndexBuilder.usefulBytes(run.rows());
         long bytes = Math.max(IndexBuilder.leastBytes(run.rows()), Math.min(useful, lane.bytesEach));
         long diskBytes = (long) run.rows() * SPILLED_BYTES_PER_ROW;
@@ -91,14 +98,20 @@ public final class Indexer implements AutoCloseable {
             return;
         }
         try (Reservation memory = reserve(bytes, run.rows())) {
-            ColumnIndex built = IndexBuilder.build(
-                    run,
-                    column,
-                    Indexes.areStored(run.ref()),
-                    indexes.homeOf(run),
-                    memory,
-                    resources,
-                    this::betweenSlices);
+            ColumnIndex derived = origin == null || !Indexes.areStored(run.ref())
+                    ? null
+                    : IndexBuilder.derive(
+                            run, origin, column, indexes.homeOf(run), memory, resources, this::betweenSlices);
+            ColumnIndex built = derived != null
+                    ? derived
+                    : IndexBuilder.build(
+                            run,
+                            column,
+                            Indexes.areStored(run.ref()),
+                            indexes.homeOf(run),
+                            memory,
+                            resources,
+                            this::betweenSlices);
             indexes.remember(run, column, built);
         }
     }

@@ -3,7 +3,6 @@ package dev.ledgerline.core.index;
 import dev.ledgerline.core.interval.PackedIntervals;
 import dev.ledgerline.core.interval.Sieve;
 import dev.ledgerline.core.run.ByteSource;
-import dev.ledgerline.core.run.LittleEndian;
 import dev.ledgerline.core.run.PackedNumbers;
 import dev.ledgerline.core.run.RowBatch;
 import java.util.BitSet;
@@ -76,26 +75,19 @@ final class Leaf {
 
     /** Copies out the entries at {@code chosen[from, to)}, and replaces each place by where its copy starts. */
     static void copyEntries(ByteSource in, TextShapes shapes, int[] chosen, int from, int to, PackedEntries into) {
-        byte[] page = in.bytes;
-        int count = in.readCount(MOST_ENTRIES);
-        int end = in.limit - Integer.BYTES;
-        in.skip((long) end - LittleEndian.getInt(page, end) - in.position);
-        PackedNumbers sizes = PackedNumbers.readFrom(in, count);
-        PackedNumbers times = PackedNumbers.readFrom(in, count);
-        PackedNumbers pathCodes = PackedNumbers.readFrom(in, count);
-        PackedNumbers partitionCodes = PackedNumbers.readFrom(in, count);
-        int meanBytes = in.readCount(in.remaining());
-        PackedNumbers offsets = PackedNumbers.readFrom(in, count);
-        into.makeRoom(to - from, meanBytes);
+        LeafEntries entries = LeafEntries.readFrom(in, in.readCount(MOST_ENTRIES));
+        into.makeRoom(to - from, entries.meanTextBytes());
         for (int i = from; i < to; i++) {
             int place = chosen[i];
-            int pathCode = (int) pathCodes.get(place);
-            int codeAndFlags = (int) partitionCodes.get(place);
-            chosen[i] = into.begin(sizes.get(place), times.get(place), pathCode, codeAndFlags);
-            into.addTexts(
-                    page,
-                    in.position + place * meanBytes + (int) offsets.get(place),
-                    shapes.packedBytes(pathCode) + shapes.packedBytes(codeAndFlags >>> FLAG_BITS));
+            int pathCode = (int) entries.pathCodes().get(place);
+            int codeAndFlags = (int) entries.partitionCodes().get(place);
+            chosen[i] = into.begin(entries.sizes().get(place), entries.times().get(place), pathCode, codeAndFlags);
+            into.addTexts(in.bytes, entries.textStart(place), textBytes(shapes, pathCode, codeAndFlags));
         }
+    }
+
+    /** The packed length of an entry's path and partition values together. */
+    static int textBytes(TextShapes shapes, int pathCode, int partitionCodeAndFlags) {
+        return shapes.packedBytes(pathCode) + shapes.packedBytes(partitionCodeAndFlags >>> FLAG_BITS);
     }
 }

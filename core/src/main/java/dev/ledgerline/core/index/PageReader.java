@@ -21,7 +21,7 @@ final class PageReader {
         void visit(int number, ByteSource page);
     }
 
-    private final boolean fromStore;
+    final boolean fromStore;
     private final ByteSink buffer = new ByteSink(0);
     private final ByteSource page = new ByteSource();
 

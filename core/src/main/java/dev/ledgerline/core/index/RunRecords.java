@@ -13,17 +13,17 @@ import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The records of a run, in the order of its rows. The first of those without bounds are set aside. For one thread. */
-final class RunRecords implements RecordSource {
+final class RunRecords implements RecordSource, IndexContent {
     private static final int PARTS_AHEAD = 4;
     private static final int TEXTS_TO_LEARN_FROM = 256;
 
     /** Each plan wants these files, so they lie in the head. More would make it too large to keep in memory. */
     private static final int MOST_UNBOUNDED_BYTES = 96 << 10;
 
-    final ColumnBlocks blocks;
-    final TextPacker texts = new TextPacker();
-    final List<PartitionIds> partitions;
-    final Records unbounded;
+    private final ColumnBlocks blocks;
+    private final TextPacker texts = new TextPacker();
+    private final List<PartitionIds> partitions;
+    private final Records unbounded;
 
     private final Run run;
     private final FacetStreams column;
@@ -78,6 +78,20 @@ final class RunRecords implements RecordSource {
             }
         }
         return chunk.count() > 0;
+    }
+
+    @Override
+    public void writeLegend(ByteSink head) {
+        head.writeVarint(blocks.omittedHull().size());
+        blocks.omittedHull().pack(head);
+        texts.shapes().writeTo(head);
+        head.writeVarint(partitions.size());
+        partitions.forEach(ids -> ids.writeTo(head));
+    }
+
+    @Override
+    public Records unbounded() {
+        return unbounded;
     }
 
     private boolean openNextBlock() {

@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.ByteSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -47,6 +48,10 @@ final class TreeWriter {
             leafAddresses[leafHulls.size()] = pieces.endPage();
             leafHulls.addHull(leaves.keys);
         }
+    }
+
+    void addInOrder(Records records, Runnable betweenSlices) {
+        add(records, IntStream.range(0, records.count()).toArray(), betweenSlices);
     }
 
     /** A branch's leaves are adjacent, so it notes where each starts and where the last one ends. */

@@ -31,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,8 @@ public final class IndexUpkeep {
     private static final int JOBS_PER_ROUND = 32;
     private static final int JOBS_OFFERED_AT_ONCE = 8;
 
-    private record Missing(RunRef run, FacetStreams column) {
+    private record Missing(
+            RunRef run, FacetStreams column, @Nullable LiveRun origin) {
         String name() {
             return ColumnIndex.headName(run.id(), column);
         }
@@ -115,13 +117,18 @@ public final class IndexUpkeep {
         }
     }
 
-    /** Gives a run that is about to join the table its indexes, so that plans do not slow down when it does. Never fails. */
-    public void prepare(RunRef run) {
+    /**
+     * Gives a run that is about to join the table its indexes, so that plans do not slow down when it does. Never fails.
+     *
+     * @param inputs whose live rows it holds
+     */
+    public void prepare(RunRef run, List<LiveRun> inputs) {
+        LiveRun origin = inputs.size() == 1 && Indexes.areStored(run) ? inputs.get(0) : null;
         try {
             if (Indexes.isWorthIndexing(run)) {
                 buildAll(
                         columns.get().stream()
-                                .map(column -> new Missing(run, column))
+                                .map(column -> new Missing(run, column, origin))
                                 .toList(),
                         1);
             }
@@ -174,7 +181,7 @@ public final class IndexUpkeep {
         long nowNanos = storage.platform().nanoTime();
         failedNanos.values().removeIf(failed -> nowNanos - failed > REST_AFTER_FAILURE.toNanos());
         return wanted.stream()
-                .flatMap(column -> runs.stream().map(run -> new Missing(run, column)))
+                .flatMap(column -> runs.stream().map(run -> new Missing(run, column, null)))
                 .filter(index -> !known.getOrDefault(index.run.id(), Set.of()).contains(index.name())
                         && !failedNanos.containsKey(index.name()))
                 .limit(JOBS_PER_ROUND)
@@ -215,13 +222,13 @@ public final class IndexUpkeep {
         // This process may still hold one that the store has lost.
         indexes.forget(run, index.column);
         Supplier<IndexJob.Built> here = () -> {
-            indexer.build(run, index.column, PATIENCE);
+            indexer.build(run, index.origin == null ? null : storage.open(index.origin), index.column, PATIENCE);
             return new IndexJob.Built(0);
         };
         if (run.rows() > JobBoard.FEWEST_ROWS) {
             board.run(
                     IndexJob.KIND,
-                    new IndexJob(index.run, index.column.toString()),
+                    new IndexJob(index.run, index.column.toString(), index.origin),
                     table.head().peek().slot(),
                     buildingHere,
                     here);

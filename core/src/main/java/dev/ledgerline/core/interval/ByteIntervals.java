@@ -299,7 +299,7 @@ final class ByteIntervals extends Intervals {
     }
 
     /** Gives the next end its length and returns where it starts. It may replace {@code data}. */
-    private int claim(int end, int length) {
+    int claim(int end, int length) {
         int start = starts[end];
         starts[end + 1] = start + length;
         makeRoomForBytes(start + length);

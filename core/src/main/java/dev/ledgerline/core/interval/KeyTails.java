@@ -109,7 +109,7 @@ final class KeyTails {
 
     /** Orders an end's tail against the bytes of {@code key} from {@code start} on. */
     int compare(int end, byte[] key, int start) {
-        int borrowed = (end & 1) == 0 ? 0 : (int) shared.get(end >> 1);
+        int borrowed = borrowedBy(end);
         int lowFirst = (int) starts.get(end & ~1);
         int ownFirst = (int) starts.get(end);
         int length = borrowed + (int) starts.get(end + 1) - ownFirst;
@@ -120,6 +120,24 @@ final class KeyTails {
             }
         }
         return length - (key.length - start);
+    }
+
+    int length(int end) {
+        return borrowedBy(end) + (int) (starts.get(end + 1) - starts.get(end));
+    }
+
+    void copy(int end, byte[] into, int at) {
+        int borrowed = borrowedBy(end);
+        int lowFirst = (int) starts.get(end & ~1);
+        int ownFirst = (int) starts.get(end);
+        for (int i = 0, length = length(end); i < length; i++) {
+            into[at + i] = (byte) letter(i < borrowed ? lowFirst + i : ownFirst + i - borrowed);
+        }
+    }
+
+    /** How many letters an end takes from its interval's low end. */
+    private int borrowedBy(int end) {
+        return (end & 1) == 0 ? 0 : (int) shared.get(end >> 1);
     }
 
     private int letter(int number) {

@@ -104,6 +104,37 @@ final class PackedByteIntervals extends PackedIntervals {
         return steps.slice(from, Math.max(from, firstAbove(2 * number + 1, steps)));
     }
 
+    @Override
+    public void copyTo(Intervals into, int[] chosen, int count) {
+        ByteIntervals keys = (ByteIntervals) into;
+        keys.makeRoom(count);
+        for (int i = 0; i < count; i++, keys.size++) {
+            copyEnd(2 * chosen[i], keys, 2 * keys.size);
+            copyEnd(2 * chosen[i] + 1, keys, 2 * keys.size + 1);
+        }
+    }
+
+    private void copyEnd(int end, ByteIntervals keys, int targetEnd) {
+        long head = numbers.key(end);
+        if (head == Long.MIN_VALUE || head == Long.MAX_VALUE) {
+            int at = keys.claim(targetEnd, 1);
+            keys.data[at] = head < 0 ? ByteIntervals.OPEN_LOW : ByteIntervals.OPEN_HIGH;
+            return;
+        }
+        int counted = (int) head & ((1 << LENGTH_BITS) - 1);
+        int headBytes = Math.min(counted, HEAD_BYTES);
+        KeyTails tail = counted > HEAD_BYTES ? Objects.requireNonNull(tails) : null;
+        int at = keys.claim(targetEnd, prefixBytes + headBytes + (tail == null ? 0 : tail.length(end)));
+        ShortBytes.append(page, prefixStart, keys.data, at, prefixBytes);
+        at += prefixBytes;
+        for (int i = 0; i < headBytes; i++) {
+            keys.data[at + i] = (byte) (head >>> (LENGTH_BITS + (HEAD_BYTES - 1 - i) * Byte.SIZE));
+        }
+        if (tail != null) {
+            tail.copy(end, keys.data, at + headBytes);
+        }
+    }
+
     /** The first step that ends above a low end, or that starts above a high end. */
     private int firstAbove(int end, ByteSieve steps) {
         int low = 0;

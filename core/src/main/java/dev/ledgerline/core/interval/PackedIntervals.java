@@ -20,6 +20,9 @@ public abstract sealed class PackedIntervals permits PackedIntervals.OfLongs, Pa
     /** Only the steps that an interval inside this one can pass. A long list often shrinks to one value. */
     public abstract Sieve within(int number, Sieve sieve);
 
+    /** Adds the intervals whose numbers are at {@code chosen[0, count)}. */
+    public abstract void copyTo(Intervals into, int[] chosen, int count);
+
     public final int size() {
         return numbers.size;
     }
@@ -44,6 +47,11 @@ public abstract sealed class PackedIntervals permits PackedIntervals.OfLongs, Pa
         @Override
         public Sieve within(int number, Sieve sieve) {
             return ((LongSieve) sieve).within(numbers, number);
+        }
+
+        @Override
+        public void copyTo(Intervals into, int[] chosen, int count) {
+            into.addChosen(numbers, chosen, 0, count);
         }
     }
 }

@@ -90,6 +90,27 @@ public final class CompactionPolicy {
         return jobs;
     }
 
+    /** The merges that rewrite all of {@code runs}. A full-grown run stays alone, so its indexes need no sorting. */
+    public static List<List<LiveRun>> everyWindow(List<LiveRun> runs, Snapshot files) {
+        int maxWeight = largestRunWeight(files);
+        List<List<LiveRun>> windows = new ArrayList<>();
+        List<LiveRun> growing = new ArrayList<>();
+        for (LiveRun run : runs) {
+            if (isFullGrown(run.liveWeight(), maxWeight)) {
+                windows.add(List.of(run));
+            } else {
+                growing.add(run);
+            }
+        }
+        // These take longest to index, on one core, so they go first.
+        windows.addAll(0, windows(growing, LiveRun::liveWeight, maxWeight));
+        return windows;
+    }
+
+    private static boolean isFullGrown(long rows, long maxRows) {
+        return rows >= maxRows / 3;
+    }
+
     /** The merges that rewrite all of {@code runs}. */
     public static List<List<DatedRun>> everyWindow(
             RecordKind shelf, List<DatedRun> runs, TableDefinition table, long nowMillis) {
@@ -156,7 +177,7 @@ public final class CompactionPolicy {
 
     private static <T> List<List<T>> tiers(List<T> runs, ToLongFunction<T> rows, long maxRows) {
         Map<Integer, List<T>> tiers = runs.stream()
-                .filter(run -> rows.applyAsLong(run) < maxRows / 3)
+                .filter(run -> !isFullGrown(rows.applyAsLong(run), maxRows))
                 .collect(
                         Collectors.groupingBy(run -> tierOf(rows.applyAsLong(run)), TreeMap::new, Collectors.toList()));
         List<List<T>> jobs = new ArrayList<>();

@@ -15,13 +15,18 @@ import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.interval.Filter;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
+import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.Kind;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Names;
@@ -45,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Builds and searches indexes, against a list of the files that is searched one by one. */
 class IndexTreeTest {
@@ -301,6 +307,76 @@ class IndexTreeTest {
                 .hasMessage("closing");
 
         assertThat(home.list("", "", 1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "LONG,DATED,40000",
+        "DOUBLE,MIXED_WRITERS,17000",
+        "WIDE_DECIMAL,ANY_LENGTH,9000",
+        "SHORT_TEXT,VERY_LONG,1500",
+        "SEVERAL_PREFIXES,DATED,20000",
+        "LONG_TAILS,DATED,20000"
+    })
+    void aRunThatDropsItsDeadRowsDerivesItsIndexAgainAndAgain(Keys kind, Paths paths, int count) {
+        keys = kind;
+        write(count, paths, () -> random.nextInt(9) == 0 ? new long[] {Long.MIN_VALUE, Long.MAX_VALUE} : narrow());
+        build();
+
+        for (int round = 0; round < 2; round++) {
+            ColumnIndex derived = derive(dropRows());
+            assertThat(entries(derived, "k >= " + keys.literal(0), null)).isEqualTo(expected(0, IDS, -1));
+            checkRandomSearches(open());
+        }
+    }
+
+    @Test
+    void aDerivedIndexHasFullLeavesAndStillKnowsWhatItLeavesOut() {
+        write(60_000, Paths.DATED, this::narrow);
+        build();
+        assertThat(leaves(derive(dropRows()), "k > -1e12").count()).isLessThan(files.size() / 120);
+
+        write(20_000, Paths.DATED, () -> new long[] {random.nextLong(IDS / 8), IDS / 2 + random.nextLong(IDS / 8)});
+        build();
+        assertThat(derive(dropRows())
+                        .canAnswer(filter("k = " + keys.literal(IDS / 3)).sieve()))
+                .isFalse();
+    }
+
+    @Test
+    void nothingIsDerivedFromAMissingOrDamagedIndex() {
+        write(40_000, Paths.DATED, this::narrow);
+        assertThat(derive(dropRows())).isNull();
+
+        List<String> names = build().objectNames();
+        byte[] piece = home.read(names.get(1));
+        piece[piece.length * 7 / 8] ^= 1;
+        replace(names.get(1), piece);
+
+        assertThat(derive(dropRows())).isNull();
+        assertThat(home.list("", "", 100)).hasSameElementsAs(names);
+    }
+
+    /** Rewrites the run without a stretch of its rows and a third of the others, and returns what it was. */
+    private MaskedRun dropRows() {
+        RoaringBitmap dead = RoaringBitmap.bitmapOfRange(100, 300);
+        IntStream.range(0, files.size()).filter(row -> random.nextInt(3) == 0).forEach(dead::add);
+        List<File> live = IntStream.range(0, files.size())
+                .filter(row -> !dead.contains(row))
+                .mapToObj(files::get)
+                .toList();
+        files.clear();
+        files.addAll(live);
+        MaskedRun origin = new MaskedRun(run, RowMask.of(dead));
+        run = runs.open(
+                RunMerger.merge(List.of(origin), runs, 2, 0, Duplicates.REFUSE, Use.MAINTENANCE, Cores.Priority.BULK));
+        return origin;
+    }
+
+    private ColumnIndex derive(MaskedRun origin) {
+        try (Reservation memory = resources.memory().reserve(Use.MAINTENANCE, "a test", 3 << 20)) {
+            return IndexBuilder.derive(run, origin, column(), home, memory, resources, () -> {});
+        }
     }
 
     private void checkRandomSearches(ColumnIndex index) {
