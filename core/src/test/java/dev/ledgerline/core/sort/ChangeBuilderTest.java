@@ -19,6 +19,7 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.ManualClock;
 import java.io.ByteArrayInputStream;
@@ -36,6 +37,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -224,13 +227,14 @@ class ChangeBuilderTest {
     void threeHundredUploadsAtOnceAllGetThroughTheSmallestProcess() throws Exception {
         byte[] body = new RandomActions(1, 13_000).shuffled();
         ExecutorService uploaders = Executors.newFixedThreadPool(300);
-        try (Fixture fixture = new Fixture(TestResources.create(90 << 20))) {
+        try (Fixture fixture =
+                new Fixture(TestResources.create(90 << 20, 4L << 30, new StoppingClock(), Cores.pool(4)))) {
             Callable<Long> upload = () -> {
                 Change change = fixture.read(body);
                 change.adds().forEach(fixture.runs::delete);
                 return change.addCount() + change.removeCount();
             };
-            for (Future<Long> count : uploaders.invokeAll(Collections.nCopies(300, upload))) {
+            for (Future<Long> count : uploaders.invokeAll(Collections.nCopies(300, upload), 10, TimeUnit.MINUTES)) {
                 assertThat(count.get()).isEqualTo(13_000);
             }
         } finally {
@@ -248,6 +252,37 @@ class ChangeBuilderTest {
 
     private static InputStream stream(String body) {
         return new ByteArrayInputStream(body.getBytes(UTF_8));
+    }
+
+    /** Stops before any wait for memory runs out, so that the machine's speed decides nothing. */
+    private static final class StoppingClock implements Platform {
+        private final Platform system = Platform.system();
+        private final long startNanos = system.nanoTime();
+
+        @Override
+        public long nanoTime() {
+            return Math.min(system.nanoTime() - startNanos, TimeUnit.SECONDS.toNanos(4));
+        }
+
+        @Override
+        public long nowMillis() {
+            return system.nowMillis();
+        }
+
+        @Override
+        public long randomLong() {
+            return system.randomLong();
+        }
+
+        @Override
+        public void sleep(Duration duration) {
+            system.sleep(duration);
+        }
+
+        @Override
+        public Lock newLock() {
+            return system.newLock();
+        }
     }
 
     /** Closing it fails the test on leaked memory or spills. */
