@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 /** Turns requests into versions, in the process that sequences. Thread-safe. */
 public final class Committer {
     /** About what arrives on a busy table while a commit waits for its turn. */
-    private static final int QUICK_VERSIONS = 128;
+    private static final int QUICK_VERSIONS = 512;
 
-    /** A large commit may take a little longer in its turn, since each new run costs it more. */
-    private static final int PATHS_PER_QUICK_PROBE = 8;
+    /** A large commit may take a little longer in its turn, since each new run costs it more, and each try empties the pipeline. */
+    private static final int PATHS_PER_QUICK_PROBE = 2;
 
     private static final int FEW_PATHS = 256;
 

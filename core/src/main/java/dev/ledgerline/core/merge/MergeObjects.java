@@ -15,6 +15,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -142,7 +143,7 @@ public final class MergeObjects {
     /** Returns the number under which all results have been stored as one. */
     long writeGathered(TaskResult all) {
         long number = storage.platform().randomLong();
-        Envelope.TASK_RESULT.create(storage.store(), gatheredName(number), all);
+        storage.store().put(gatheredName(number), ByteBuffer.wrap(Envelope.TASK_RESULT.seal(all)));
         return number;
     }
 

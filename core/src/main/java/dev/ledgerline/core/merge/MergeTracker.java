@@ -293,6 +293,11 @@ public final class MergeTracker {
             TaskResult all = stored == null ? results.gather(merge, List.of()) : stored;
             // Runs that come from now on are compared with them, perhaps in the sequencer's turn.
             results.fetch(all.change().runs().toList());
+            ResultIndexes.await(
+                    table.storage(),
+                    planner.indexes(),
+                    table.head().peek(),
+                    all.change().adds());
             return all;
         }
 
