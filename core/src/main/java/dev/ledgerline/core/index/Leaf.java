@@ -73,19 +73,6 @@ final class Leaf {
         return kept;
     }
 
-    /** Copies out the entries at {@code chosen[from, to)}, and replaces each place by where its copy starts. */
-    static void copyEntries(ByteSource in, TextShapes shapes, int[] chosen, int from, int to, PackedEntries into) {
-        LeafEntries entries = LeafEntries.readFrom(in, in.readCount(MOST_ENTRIES));
-        into.makeRoom(to - from, entries.meanTextBytes());
-        for (int i = from; i < to; i++) {
-            int place = chosen[i];
-            int pathCode = (int) entries.pathCodes().get(place);
-            int codeAndFlags = (int) entries.partitionCodes().get(place);
-            chosen[i] = into.begin(entries.sizes().get(place), entries.times().get(place), pathCode, codeAndFlags);
-            into.addTexts(in.bytes, entries.textStart(place), textBytes(shapes, pathCode, codeAndFlags));
-        }
-    }
-
     /** The packed length of an entry's path and partition values together. */
     static int textBytes(TextShapes shapes, int pathCode, int partitionCodeAndFlags) {
         return shapes.packedBytes(pathCode) + shapes.packedBytes(partitionCodeAndFlags >>> FLAG_BITS);

@@ -2,24 +2,30 @@ package dev.ledgerline.core.index;
 
 import dev.ledgerline.core.run.ByteSource;
 import dev.ledgerline.core.run.EntryBatch;
+import dev.ledgerline.core.run.LittleEndian;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.store.CorruptException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The rows that a search found. As far as there is room it holds their entries. Of further rows it lists where in the
- * leaves they lie, and of the rest only their numbers. Once it has been narrowed, threads may read it side by side.
+ * The rows that a search found. As far as there is room it holds the entries of their leaves. Of further rows it
+ * lists where they lie, and of the rest only their numbers. Once it has been narrowed, threads may read it side by side.
  */
 public final class Matches {
     /** A row and its place, with the slack of growing arrays. */
     private static final int BYTES_PER_MATCH = 12;
 
     private static final int BYTES_PER_LEAF = 24;
+
+    /** With the descriptions of its columns. */
+    private static final int BYTES_PER_HELD_LEAF = 320;
 
     /** The memory that a plan has for its searches. */
     public interface Room {
@@ -30,20 +36,22 @@ public final class Matches {
 
     private final ColumnIndex index;
     private final Room room;
-    private final PackedEntries entries = new PackedEntries();
+
     private @Nullable RoaringBitmap unlisted;
     private int[] rows = {};
 
-    /** For the first {@link #held} matches, in {@link #entries}. For the others, in their leaves. */
+    /** In their leaves. */
     private int[] places = {};
 
-    private int held;
     private int count;
 
-    // For each leaf of those others: where it is stored, and where its matches end.
+    // For each leaf: where it is stored, and where its matches end.
     private long[] addresses = {};
     private int[] ends = {};
     private int leaves;
+
+    /** The entries of the first leaves. */
+    private final List<LeafEntries> held = new ArrayList<>();
 
     Matches(ColumnIndex index, Room room) {
         this.index = index;
@@ -58,23 +66,26 @@ public final class Matches {
             addUnlisted(leaf, found);
             return;
         }
-        int entryBytes = PackedEntries.HEADER_BYTES + page.remaining() / leaf.entries;
-        if (leaves == 0 && room.tryHold(found * (BYTES_PER_MATCH + entryBytes))) {
-            hold(leaf, found, page);
-        } else if (unlisted == null && room.tryList(BYTES_PER_LEAF + found * BYTES_PER_MATCH)) {
-            append(leaf, found);
-            noteLeaf(address);
+        int listedBytes = BYTES_PER_LEAF + found * BYTES_PER_MATCH;
+        int entryBytes = Integer.BYTES + LittleEndian.getInt(page.bytes, page.limit - Integer.BYTES);
+        if (leaves == held.size() && room.tryHold(listedBytes + BYTES_PER_HELD_LEAF + entryBytes)) {
+            byte[] copy = Arrays.copyOfRange(page.bytes, page.limit - entryBytes, page.limit + ByteSource.SLACK_BYTES);
+            held.add(LeafEntries.readFrom(page.wrap(copy, 0, entryBytes), leaf.entries));
+            append(leaf, found, address);
+        } else if (unlisted == null && room.tryList(listedBytes)) {
+            append(leaf, found, address);
         } else {
             addUnlisted(leaf, found);
         }
     }
 
-    /** From a leaf that lies in the head, for which no room is asked. */
+    /** From a leaf that lies in the head, for which no room is asked. These come first. */
     void addUnbounded(Leaf leaf, int found, ByteSource page) {
-        if (index.head.hasEntries) {
-            hold(leaf, found, page);
-        } else {
+        if (!index.head.hasEntries) {
             addUnlisted(leaf, found);
+        } else if (found > 0) {
+            held.add(LeafEntries.readFrom(page, leaf.entries));
+            append(leaf, found, 0);
         }
     }
 
@@ -83,13 +94,7 @@ public final class Matches {
         unlisted.addN(leaf.rows, 0, found);
     }
 
-    private void hold(Leaf leaf, int found, ByteSource page) {
-        Leaf.copyEntries(page, index.head.shapes, leaf.places, 0, found, entries);
-        append(leaf, found);
-        held = count;
-    }
-
-    private void append(Leaf leaf, int found) {
+    private void append(Leaf leaf, int found, long address) {
         if (count + found > rows.length) {
             rows = Arrays.copyOf(rows, count + count / 2 + found);
             places = Arrays.copyOf(places, rows.length);
@@ -97,11 +102,9 @@ public final class Matches {
         System.arraycopy(leaf.rows, 0, rows, count, found);
         System.arraycopy(leaf.places, 0, places, count, found);
         count += found;
-    }
 
-    private void noteLeaf(long address) {
         if (leaves == ends.length) {
-            addresses = Arrays.copyOf(addresses, 16 + 2 * leaves);
+            addresses = Arrays.copyOf(addresses, 4 + 2 * leaves);
             ends = Arrays.copyOf(ends, addresses.length);
         }
         addresses[leaves] = address;
@@ -175,15 +178,14 @@ public final class Matches {
     }
 
     private void closeGaps() {
-        int from = held;
-        held = moveUp(0, held, 0);
-        count = held;
+        int from = 0;
+        count = 0;
         int keptLeaves = 0;
         for (int leaf = 0; leaf < leaves; leaf++) {
             int before = count;
             count = moveUp(from, ends[leaf], count);
             from = ends[leaf];
-            if (count > before) {
+            if (count > before || leaf < held.size()) {
                 addresses[keptLeaves] = addresses[leaf];
                 ends[keptLeaves++] = count;
             }
@@ -203,14 +205,24 @@ public final class Matches {
         return end;
     }
 
-    /** Adds the listed entries {@code [from, to)}. If a leaf has been damaged since the search, the run supplies them. */
+    /** Adds the listed entries {@code [from, to)}, at least one. If a leaf has been damaged since the search, the run supplies them. */
     public void read(Run run, int from, int to, IndexReader reader, EntryBatch into) {
         int before = into.count();
-        entries.unpack(index.head.shapes, places, from, Math.min(to, held), rows, from, into);
+        EntryUnpacker unpacker = new EntryUnpacker(index.head.shapes, into);
+        ObjIntConsumer<LeafEntries> unpack = (entries, leaf) -> unpacker.add(
+                entries, places, rows, Math.max(from, leaf == 0 ? 0 : ends[leaf - 1]), Math.min(to, ends[leaf]));
+        int first = leafOf(from);
+        int end = leafOf(to - 1) + 1;
+        for (; first < Math.min(end, held.size()); first++) {
+            unpack.accept(held.get(first), first);
+        }
         try {
-            if (to > held) {
-                readLeaves(Math.max(from, held), to, reader, into);
-            }
+            reader.pages.read(
+                    index.head.pieces,
+                    addresses,
+                    first,
+                    end,
+                    (leaf, page) -> unpack.accept(LeafEntries.readFrom(page, page.readCount(Leaf.MOST_ENTRIES)), leaf));
         } catch (CorruptException damage) {
             index.noteDamage(damage);
             into.addRows(run, RowMask.bitmapOf(rows, from + into.count() - before, to));
@@ -218,19 +230,13 @@ public final class Matches {
         into.endStretch(run);
     }
 
-    private void readLeaves(int from, int to, IndexReader reader, EntryBatch into) {
-        PackedEntries copies = new PackedEntries();
-        reader.pages.read(index.head.pieces, addresses, leafOf(from), leafOf(to - 1) + 1, (leaf, page) -> {
-            int first = Math.max(from, leaf == 0 ? held : ends[leaf - 1]);
-            int[] chosen = Arrays.copyOfRange(places, first, Math.min(to, ends[leaf]));
-            copies.clear();
-            Leaf.copyEntries(page, index.head.shapes, chosen, 0, chosen.length, copies);
-            copies.unpack(index.head.shapes, chosen, 0, chosen.length, rows, first, into);
-        });
-    }
-
+    /** The first leaf that ends after this match. Held leaves may be empty. */
     private int leafOf(int match) {
         int place = Arrays.binarySearch(ends, 0, leaves, match);
-        return place < 0 ? -place - 1 : place + 1;
+        int leaf = place < 0 ? -place - 1 : place;
+        while (ends[leaf] <= match) {
+            leaf++;
+        }
+        return leaf;
     }
 }
