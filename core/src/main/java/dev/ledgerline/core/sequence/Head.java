@@ -129,8 +129,12 @@ public final class Head {
         if (triesNextTerm && term != null && term.marked() && Trace.get(Phase.PROOF, () -> outlasts.test(term))) {
             return ahead(work, false);
         }
-        if (isOwnEndInDirectory(known)) {
-            return work.apply(known);
+        if (term != null && isOwnEndInDirectory(known)) {
+            long begunBefore = proofs.begunInTurn();
+            Supplier<T> outcome = outcomeOf(work, known);
+            if (Trace.get(Phase.PROOF, () -> proofs.holdsInTurn(begunBefore, term, known))) {
+                return outcome.get();
+            }
         }
         return work.apply(probe(storage.store().isRemote() ? null : wordAt(peek())));
     }
@@ -138,13 +142,7 @@ public final class Head {
     /** Followers serve a directory's slots before their sequencer has confirmed them, so none may be in flight. */
     private boolean isOwnEndInDirectory(TableState known) {
         Sequencer own = leadership.sequencer();
-        Entry.Fence term = known.sequencer();
-        return !storage.store().isRemote()
-                && term != null
-                && own != null
-                && own.hasSentNothingAfter(known)
-                && !check.isStopped()
-                && Trace.get(Phase.PROOF, () -> proofs.holdsInTurn(term, known));
+        return !storage.store().isRemote() && own != null && own.hasSentNothingAfter(known) && !check.isStopped();
     }
 
     private TailReader.@Nullable Word wordAt(TableState known) {

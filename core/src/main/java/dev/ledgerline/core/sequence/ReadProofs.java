@@ -3,7 +3,9 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.state.TableState;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the store must show, after a read has arrived, for that read to rest on a sequencer's word: that the term is in
@@ -16,6 +18,12 @@ final class ReadProofs {
     private final SharedChecks<Entry.Fence>.Check lastSlot;
     private final SharedChecks<Entry.Fence>.Check lastTerm;
     private final SharedChecks<Entry.Fence>.Check lastRecord;
+
+    private final AtomicLong begunInTurn = new AtomicLong();
+    private volatile @Nullable Held lastHeld;
+
+    /** A proof that was made in turn, and held. They are numbered as they begin. */
+    private record Held(long number, Entry.Fence term, long slot) {}
 
     /** One read's proof. For one thread. */
     final class Proof {
@@ -54,11 +62,28 @@ final class ReadProofs {
         return new Proof(term);
     }
 
-    /** The whole proof, one request after another, for a store that has no round trips. */
-    boolean holdsInTurn(Entry.Fence term, TableState served) {
-        return marker.exists(term)
+    /** Call it when a read arrives, for {@link #holdsInTurn}. */
+    long begunInTurn() {
+        return begunInTurn.get();
+    }
+
+    /**
+     * The whole proof, one request after another, for a store that has no round trips. Another read's will do, if that
+     * began after this read had arrived, and showed this slot or a later one of the same term.
+     */
+    boolean holdsInTurn(long begunBefore, Entry.Fence term, TableState served) {
+        Held other = lastHeld;
+        if (other != null && other.number > begunBefore && other.term.equals(term) && other.slot >= served.slot()) {
+            return true;
+        }
+        long number = begunInTurn.incrementAndGet();
+        boolean holds = marker.exists(term)
                 && log.holds(LogCheck.lastOf(served))
                 && marker.isOfLastTerm(term)
                 && !log.binding().hasSuccessor();
+        if (holds) {
+            lastHeld = new Held(number, term, served.slot());
+        }
+        return holds;
     }
 }
