@@ -18,8 +18,13 @@ record JsonLinesFormat(TableDefinition table, long version, StatsColumns stats) 
 
     @Override
     public Encoder newEncoder() {
+        return newEncoder(new JsonBuffer(0));
+    }
+
+    @Override
+    public Encoder newEncoder(JsonBuffer lines) {
         ActionWriter writer = new ActionWriter(table, stats);
-        JsonBuffer lines = new JsonBuffer(0);
+
         return files -> {
             lines.clear();
             lines.makeRoom(files.count() * EXPECTED_LINE_BYTES);

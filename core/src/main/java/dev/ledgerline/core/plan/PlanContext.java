@@ -1,10 +1,12 @@
 package dev.ledgerline.core.plan;
 
+import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.index.Indexer;
 import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.interval.FacetReader;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.run.EntryBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
@@ -22,6 +24,8 @@ final class PlanContext {
 
     private final Deque<PruneBuffers> idleTools = new ArrayDeque<>();
 
+    private final Deque<ChunkBuffers> idleChunkBuffers = new ArrayDeque<>();
+
     PlanContext(Resources resources) {
         this.resources = resources;
         this.indexes = new Indexes(resources);
@@ -38,14 +42,38 @@ final class PlanContext {
         return tools == null ? new PruneBuffers(resources.cache()) : tools;
     }
 
-    /** Idle tools are outside the budget, so between them they keep only a small part of the plans' share. */
+    ChunkBuffers borrowChunkBuffers() {
+        ChunkBuffers buffers;
+        synchronized (idleChunkBuffers) {
+            buffers = idleChunkBuffers.poll();
+        }
+        return buffers == null ? new ChunkBuffers(new EntryBatch(), new JsonBuffer(0)) : buffers;
+    }
+
+    void returnChunkBuffers(ChunkBuffers buffers) {
+        buffers.entries().release();
+        synchronized (idleChunkBuffers) {
+            if (idleChunkBuffers.size() < mostIdle() && buffers.retainedBytes() <= mostIdleBytes()) {
+                idleChunkBuffers.push(buffers);
+            }
+        }
+    }
+
+    private int mostIdle() {
+        return 2 * resources.cores().count();
+    }
+
+    /** Idle buffers are outside the budget, so between them they keep only a small part of the plans' share. */
+    private long mostIdleBytes() {
+        return resources.memory().shareBytes(Use.PLAN) / 8 / mostIdle();
+    }
+
     void returnTools(PruneBuffers tools) {
-        int mostIdle = 2 * resources.cores().count();
-        if (tools.blocks.retainedBytes() > resources.memory().shareBytes(Use.PLAN) / 8 / mostIdle) {
+        if (tools.blocks.retainedBytes() > mostIdleBytes()) {
             tools.blocks = new FacetReader();
         }
         synchronized (idleTools) {
-            if (idleTools.size() < mostIdle) {
+            if (idleTools.size() < mostIdle()) {
                 idleTools.push(tools);
             }
         }

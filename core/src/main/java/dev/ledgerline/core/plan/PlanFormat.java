@@ -1,6 +1,7 @@
 package dev.ledgerline.core.plan;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.run.EntryBatch;
@@ -36,6 +37,11 @@ public interface PlanFormat {
     ByteBuffer header();
 
     Encoder newEncoder();
+
+    /** One that may overwrite {@code spare}, instead of making a buffer of its own. */
+    default Encoder newEncoder(JsonBuffer spare) {
+        return newEncoder();
+    }
 
     ByteBuffer trailer(long files);
 

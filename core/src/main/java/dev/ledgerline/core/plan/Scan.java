@@ -33,8 +33,9 @@ public final class Scan implements AutoCloseable {
 
     /** Reads and encodes one chunk after another, with the same buffers. */
     private final class Encoder {
-        private final EntryBatch entries = new EntryBatch();
-        private final PlanFormat.Encoder output = format.newEncoder();
+        private final ChunkBuffers buffers = context.borrowChunkBuffers();
+        private final EntryBatch entries = buffers.entries();
+        private final PlanFormat.Encoder output = format.newEncoder(buffers.text());
         private @Nullable VectorSteps steps;
 
         ByteBuffer encode(Backlog.Piece piece) {
@@ -102,6 +103,11 @@ public final class Scan implements AutoCloseable {
             refill();
         }
         Ready next = ready.poll();
+        if (next == null) {
+            // Not on closing, when a write that has failed may still be reading them.
+            lentEncoders.forEach(encoder -> context.returnChunkBuffers(encoder.buffers));
+            lentEncoders.clear();
+        }
         unfinished = next == null ? null : next.encoder;
         return next == null ? null : next.bytes;
     }

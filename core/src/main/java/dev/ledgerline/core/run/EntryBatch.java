@@ -109,6 +109,12 @@ public final class EntryBatch {
         }
     }
 
+    /** Forgets the entries, and lets go of every run. */
+    public void release() {
+        clear(0);
+        cursor = null;
+    }
+
     /** Adds rows from the run's own pages. */
     public void addRows(Run run, RoaringBitmap chosen) {
         EntryCursor entry = cursor == null ? run.entries(chosen) : cursor.restart(run, chosen);
