@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.Container;
 import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -208,6 +209,9 @@ public record DeadRows(
     }
 
     private final class Mask implements RowMask {
+        /** Listing this many containers takes as long as searching for one. */
+        private static final int CONTAINERS_PER_SEARCH = 8;
+
         private final Storage storage;
 
         Mask(Storage storage) {
@@ -236,8 +240,30 @@ public record DeadRows(
                 }
                 whole.strikeOut(rows, count);
             }
-            for (int i = 0; i < count && !recent.isEmpty(); i++) {
+            if (count > recent.getContainerCount() / CONTAINERS_PER_SEARCH) {
+                strikeOutRecentByTable(rows, count);
+                return;
+            }
+            for (int i = 0; i < count; i++) {
                 rows[i] = recent.contains(rows[i]) ? STRUCK_OUT : rows[i];
+            }
+        }
+
+        /** Spares each row the search for its container. */
+        private void strikeOutRecentByTable(int[] rows, int count) {
+            if (recent.isEmpty()) {
+                return;
+            }
+            @Nullable Container[] containers = new Container[1 + (recent.last() >>> Character.SIZE)];
+            for (ContainerPointer at = recent.getContainerPointer(); at.getContainer() != null; at.advance()) {
+                containers[at.key()] = at.getContainer();
+            }
+            for (int i = 0; i < count; i++) {
+                int key = rows[i] >>> Character.SIZE;
+                Container dead = key < containers.length ? containers[key] : null;
+                if (dead != null && dead.contains((char) rows[i])) {
+                    rows[i] = STRUCK_OUT;
+                }
             }
         }
 

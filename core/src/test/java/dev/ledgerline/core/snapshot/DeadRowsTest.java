@@ -2,6 +2,7 @@ package dev.ledgerline.core.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.run.RowMask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -10,6 +11,25 @@ import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 
 class DeadRowsTest {
+    @Test
+    void recentDeathsAreStruckOutOfFewRowsAndOfMany() {
+        Random random = new Random(1);
+        RoaringBitmap dead = new RoaringBitmap();
+        random.ints(300_000, 1 << 17, 1 << 21)
+                .filter(row -> (row >>> 16) % 5 != 0)
+                .forEach(dead::add);
+        for (int count : new int[] {1, 2, 3, 5, 5_000}) {
+            int[] rows = random.ints(count, 0, 3 << 20).toArray();
+            int[] expected = IntStream.of(rows)
+                    .map(row -> dead.contains(row) ? RowMask.STRUCK_OUT : row)
+                    .toArray();
+
+            DeadRows.NONE.plus(dead).mask(null).strikeOut(rows, count);
+
+            assertThat(rows).isEqualTo(expected);
+        }
+    }
+
     @Test
     void laterDeathsChangeNoEarlierVersion() {
         Random random = new Random(1);
