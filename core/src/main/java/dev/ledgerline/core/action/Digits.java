@@ -8,7 +8,7 @@ final class Digits {
     /** The room that any number needs. */
     static final int MOST_BYTES = 21;
 
-    private static final long EIGHT_DIGITS = 100_000_000;
+    static final long EIGHT_DIGITS = 100_000_000;
     private static final long ZEROS = 0x3030303030303030L;
 
     private Digits() {}
@@ -24,6 +24,13 @@ final class Digits {
         int next = putLeading(value / EIGHT_DIGITS, into, at);
         LittleEndian.putLong(into, next, digitsOf(value % EIGHT_DIGITS) | ZEROS);
         return next + Long.BYTES;
+    }
+
+    /** Prints what follows the point, given in hundred millionths, without zeros at its end but with one digit at least. */
+    static int putFraction(long value, byte[] into, int at) {
+        long digits = digitsOf(value);
+        LittleEndian.putLong(into, at, digits | ZEROS);
+        return at + Long.BYTES - Long.numberOfLeadingZeros(digits | 1) / Byte.SIZE;
     }
 
     private static int putLeading(long value, byte[] into, int at) {

@@ -42,10 +42,12 @@ final class FloatingCodec extends ValueCodec {
     @Override
     void write(Vector values, int row, JsonBuffer out) {
         double value = ((DoubleVector) values).get(row);
-        if (Double.isFinite(value)) {
-            out.raw(single ? NumberOutput.toString((float) value, true) : NumberOutput.toString(value, true));
-        } else {
+        if (!Double.isFinite(value)) {
             out.string(Double.toString(value));
+        } else if (single) {
+            out.raw(NumberOutput.toString((float) value, true));
+        } else {
+            out.floating(value);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.ledgerline.core.action;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -134,6 +135,22 @@ public final class JsonBuffer {
             raw('-');
         }
         return number(Math.abs(whole)).raw('.').digits(unscaled, scale);
+    }
+
+    /** Writes a finite number as Java does, in the fewest digits that name it. */
+    JsonBuffer floating(double value) {
+        double magnitude = Math.abs(value);
+        long scaled = Math.round(magnitude * Digits.EIGHT_DIGITS);
+        // No two decimals of up to 15 digits name the same double.
+        if (magnitude < 1e-3 || magnitude >= 1e7 || (double) scaled / Digits.EIGHT_DIGITS != magnitude) {
+            return raw(NumberOutput.toString(value, true));
+        }
+        if (value < 0) {
+            raw('-');
+        }
+        number(scaled / Digits.EIGHT_DIGITS).raw('.').makeRoom(Long.BYTES);
+        size = Digits.putFraction(scaled % Digits.EIGHT_DIGITS, bytes, size);
+        return this;
     }
 
     private void escape(byte special) {

@@ -2,7 +2,9 @@ package dev.ledgerline.core.action;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.util.Random;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,18 @@ class DigitsTest {
         LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE).forEach(DigitsTest::check);
         Random random = new Random(1);
         random.longs(20_000).forEach(bits -> check(bits >> random.nextInt(Long.SIZE)));
+    }
+
+    @Test
+    void doublesArePrintedInTheFewestDigitsThatNameThem() {
+        Random random = new Random(1);
+        DoubleStream edges = DoubleStream.of(0, 1e-3, 1e7, 9_999_999.99999999, 1, 0.1, 1e300, Double.MIN_VALUE);
+        DoubleStream decimals = random.longs(50_000)
+                .mapToDouble(bits -> (bits >> random.nextInt(Long.SIZE)) / Math.pow(10, random.nextInt(12)));
+        DoubleStream.concat(edges, decimals)
+                .flatMap(value -> DoubleStream.of(value, -value, Math.nextUp(value), Math.nextDown(value)))
+                .forEach(value ->
+                        assertThat(new JsonBuffer(0).floating(value)).hasToString(NumberOutput.toString(value, true)));
     }
 
     private static void check(long value) {
