@@ -50,6 +50,9 @@ public record Admission(
     /** Refusing costs less than a closed connection, and leaves no backlog for after the overload. */
     private static final Duration WAIT_IN_OVERLOAD = Duration.ofSeconds(1);
 
+    /** The newest go first, so more would only be refused later. Each holds a connection, and outlives collections. */
+    private static final int READS_WAITING_PER_PLACE_IN_OVERLOAD = 8;
+
     /** A smaller process has no room for more threads. */
     private static final long ROOMY_HEAP_BYTES = 512 << 20;
 
@@ -71,9 +74,11 @@ public record Admission(
         int writers = scaled(heapBytes, 10, 16, 256);
         int waiters = scaled(heapBytes, 0.2, 512, 8192);
         return new Admission(
-                new Lane("reads", readers, waiters, SHORT_WAIT).limitingKinds().sheddingAfter(WAIT_IN_OVERLOAD),
+                new Lane("reads", readers, waiters, SHORT_WAIT)
+                        .limitingKinds()
+                        .sheddingBeyond(READS_WAITING_PER_PLACE_IN_OVERLOAD * readers, WAIT_IN_OVERLOAD),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
-                new Lane("commits", writers, waiters, SHORT_WAIT).sheddingAfter(WAIT_IN_OVERLOAD),
+                new Lane("commits", writers, waiters, SHORT_WAIT).sheddingBeyond(waiters, WAIT_IN_OVERLOAD),
                 new Lane("peers", scaled(heapBytes, 8, 30, 256), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT).takingGuest(),
                 new Lane("loans", scaled(heapBytes, 40, 2, 32), waiters, SHORT_WAIT),

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.admission;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ public final class Lane {
     private final boolean takesGuest;
     private final int maxWaiting;
     private final Duration maxWait;
-    private final Duration maxWaitInOverload;
+    private final Limits inOverload;
     private final LongSupplier nanoClock;
 
     private final FairQueue<Waiter> waiting = new FairQueue<>();
@@ -47,8 +48,11 @@ public final class Lane {
     private final Map<Kind, Integer> takenByKind = new HashMap<>();
     private final Map<Kind, Long> provedQuickNanos = new HashMap<>();
 
+    /** How many may wait, and for how long. */
+    record Limits(int maxWaiting, Duration maxWait) {}
+
     Lane(String name, int places, int maxWaiting, Duration maxWait) {
-        this(name, places, maxWaiting, maxWait, maxWait, false, System::nanoTime);
+        this(name, places, maxWaiting, maxWait, new Limits(maxWaiting, maxWait), false, System::nanoTime);
     }
 
     Lane(
@@ -56,10 +60,10 @@ public final class Lane {
             int places,
             int maxWaiting,
             Duration maxWait,
-            Duration maxWaitInOverload,
+            Limits inOverload,
             boolean limitsKinds,
             LongSupplier nanoClock) {
-        this(name, places, maxWaiting, maxWait, maxWaitInOverload, limitsKinds, false, nanoClock);
+        this(name, places, maxWaiting, maxWait, inOverload, limitsKinds, false, nanoClock);
     }
 
     Lane(
@@ -67,7 +71,7 @@ public final class Lane {
             int places,
             int maxWaiting,
             Duration maxWait,
-            Duration maxWaitInOverload,
+            Limits inOverload,
             boolean limitsKinds,
             boolean takesGuest,
             LongSupplier nanoClock) {
@@ -77,24 +81,24 @@ public final class Lane {
         this.limitsKinds = limitsKinds;
         this.maxWaiting = maxWaiting;
         this.maxWait = maxWait;
-        this.maxWaitInOverload = maxWaitInOverload;
+        this.inOverload = inOverload;
         this.nanoClock = nanoClock;
         this.overload = new OverloadDetector(nanoClock.getAsLong());
     }
 
     /** A lane like this, in which one kind of request alone gets half of the places. */
     Lane limitingKinds() {
-        return new Lane(name, places, maxWaiting, maxWait, maxWaitInOverload, true, takesGuest, nanoClock);
+        return new Lane(name, places, maxWaiting, maxWait, inOverload, true, takesGuest, nanoClock);
     }
 
     /** A lane like this, which refuses sooner while it is overloaded. */
-    Lane sheddingAfter(Duration wait) {
-        return new Lane(name, places, maxWaiting, maxWait, wait, limitsKinds, takesGuest, nanoClock);
+    Lane sheddingBeyond(int count, Duration wait) {
+        return new Lane(name, places, maxWaiting, maxWait, new Limits(count, wait), limitsKinds, takesGuest, nanoClock);
     }
 
     /** A lane like this, for so few places that one table may need them all. While it has, another table gets one more. */
     Lane takingGuest() {
-        return new Lane(name, places, maxWaiting, maxWait, maxWaitInOverload, limitsKinds, true, nanoClock);
+        return new Lane(name, places, maxWaiting, maxWait, inOverload, limitsKinds, true, nanoClock);
     }
 
     public String name() {
@@ -149,6 +153,7 @@ public final class Lane {
     private void enter(FairQueue<Waiter> queue, Caller caller, Consumer<Place> admitted) {
         Place place;
         Waiter shed = null;
+        int stillWaiting = 0;
         synchronized (this) {
             place = tryEnter(caller);
             if (place == null) {
@@ -157,8 +162,9 @@ public final class Lane {
                         caller.client(),
                         caller.kind(),
                         new Waiter(caller, admitted, nanoClock.getAsLong()));
-                if (waiting.size() > maxWaiting) {
+                if (waiting.size() > (overload.isOverloaded() ? inOverload.maxWaiting : maxWaiting)) {
                     shed = waiting.removeGreediest(!overload.isOverloaded());
+                    stillWaiting = waiting.size();
                     noteLost(1);
                 }
             }
@@ -166,7 +172,7 @@ public final class Lane {
         if (place != null) {
             admitted.accept(place);
         } else if (shed != null) {
-            refuse(shed, maxWaiting + " requests are already waiting");
+            refuse(shed, stillWaiting + " requests are already waiting");
         }
     }
 
@@ -179,7 +185,7 @@ public final class Lane {
         int wanted;
         synchronized (this) {
             overload.review(now);
-            limit = overload.isOverloaded() ? maxWaitInOverload : maxWait;
+            limit = overload.isOverloaded() ? inOverload.maxWait : maxWait;
             overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > limit.toNanos());
             noteLost(overdue.size());
             overdueReturns = returning.removeOverdue(waiter -> now - waiter.sinceNanos > maxWait.toNanos());
@@ -222,7 +228,7 @@ public final class Lane {
     }
 
     private void refuse(Waiter waiter, String cause) {
-        waiter.caller.refuse(LedgerlineException.busy("The coordinator is overloaded: " + cause + " in its '" + name
+        waiter.caller.refuse(new Refusal("The coordinator is overloaded: " + cause + " in its '" + name
                 + "' lane. Nothing was written. Try again, or use another coordinator."));
     }
 
@@ -306,6 +312,20 @@ public final class Lane {
         @Override
         public void close() {
             leave(this);
+        }
+    }
+
+    /** Thousands may be made in a second, and none is thrown. */
+    private static final class Refusal extends LedgerlineException {
+        private static final long serialVersionUID = 1;
+
+        Refusal(String detail) {
+            super(ErrorCode.BUSY, detail);
+        }
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
         }
     }
 

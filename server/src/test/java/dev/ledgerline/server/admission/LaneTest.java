@@ -77,7 +77,7 @@ class LaneTest {
 
     @Test
     void quickKindsAreServedAsTheyAreAskedForAndOneThatTurnsSlowIsLimitedAgain() {
-        Lane lane = new Lane("test", 16, 1000, FOR_EVER, FOR_EVER, true, () -> nowNanos);
+        Lane lane = new Lane("test", 16, 1000, FOR_EVER, new Lane.Limits(1000, FOR_EVER), true, () -> nowNanos);
         for (int i = 0; i < 900; i++) {
             String kind = i % 3 == 0 ? "common" : "rare" + i % 12;
             lane.enter(new Fake("a x " + i, kind, Duration.ZERO), admit(kind));
@@ -143,6 +143,18 @@ class LaneTest {
 
         assertThat(refused).containsExactly("a x 3", "a x 4", "a x 5", "a x 1");
         assertThat(admitted).containsExactly("a x 0", "a x 6", "a x 2", "a x 7", "a x 8", "a x 9");
+    }
+
+    @Test
+    void anOverloadedLaneKeepsAShortQueue() {
+        Lane lane = new Lane("test", 1, 100, FOR_EVER).sheddingBeyond(2, FOR_EVER);
+        enter(lane, "a x 0", "a x 1", "a x 2", "a x 3");
+        assertThat(refused).isEmpty();
+
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);
+        enter(lane, "a x 4", "a modest 0");
+
+        assertThat(refused).containsExactly("a x 1", "a x 2");
     }
 
     @Test
@@ -222,7 +234,14 @@ class LaneTest {
     }
 
     private Lane shedding(int maxWaiting) {
-        return new Lane("test", 1, maxWaiting, Duration.ofSeconds(10), Duration.ofSeconds(1), false, () -> nowNanos);
+        return new Lane(
+                "test",
+                1,
+                maxWaiting,
+                Duration.ofSeconds(10),
+                new Lane.Limits(maxWaiting, Duration.ofSeconds(1)),
+                false,
+                () -> nowNanos);
     }
 
     private void pass(Lane lane, Duration time) {
