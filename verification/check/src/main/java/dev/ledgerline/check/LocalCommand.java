@@ -4,6 +4,7 @@ import dev.ledgerline.check.history.History;
 import dev.ledgerline.check.history.Recorder;
 import dev.ledgerline.check.judge.Judge;
 import dev.ledgerline.check.judge.Verdict;
+import dev.ledgerline.check.keyed.KeyedLoad;
 import dev.ledgerline.check.load.Crowd;
 import dev.ledgerline.check.load.Load;
 import dev.ledgerline.check.load.LoadOptions;
@@ -41,6 +42,9 @@ final class LocalCommand implements Callable<Integer> {
             description = "Each run keeps its store, logs and history in a new folder here (${DEFAULT-VALUE}).")
     Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
+    @Option(names = "--keys", description = "Also work key columns, renames, crowds of merges and automatic packing.")
+    boolean keys;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         return JudgeCommand.report(check());
@@ -63,7 +67,10 @@ final class LocalCommand implements Callable<Integer> {
             Load.Trouble trouble = options.upgrades()
                     ? new RollingUpgrade(cluster, TABLE, recorder, load.seed() % 2 == 0)
                     : new Saboteur(cluster, TABLE, load.timeToCompact(), recorder, new Random(load.seed()));
-            RowLoad rows = new RowLoad(cluster, recorder, new Random(load.seed()));
+            if (keys) {
+                trouble = new KeyedLoad(cluster.target("keyed"), recorder, new Random(load.seed())).during(trouble);
+            }
+            RowLoad rows = new RowLoad(cluster, recorder, new Random(load.seed()), keys);
             try (RecoveryLoad recoveries = new RecoveryLoad(cluster, recorder, new Random(load.seed()))) {
                 // An older release may lack the commands.
                 if (!options.upgrades()) {

@@ -51,6 +51,17 @@ class RowRulesTest {
     }
 
     @Test
+    void aConditionalMergeMustSpareNewerRows() {
+        land(RowWork.of(Verb.MERGE, List.of(REVISED)), 0, 2);
+        land(RowWork.of(Verb.MERGE_IF_NEWER, List.of(FIRST)), 0, 3);
+        query(3, REVISED);
+        assertThat(broken()).isEmpty();
+
+        query(3, FIRST);
+        assertThat(broken()).containsExactly(Promise.EXACT_ROWS);
+    }
+
+    @Test
     void aKilledMergeMayTakeEffect() {
         land(RowWork.of(Verb.MERGE, List.of(REVISED)), Command.KILLED, 2);
         query(2, REVISED);

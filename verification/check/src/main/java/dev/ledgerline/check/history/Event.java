@@ -35,7 +35,8 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Landed.class),
     @JsonSubTypes.Type(Event.FileRead.class),
     @JsonSubTypes.Type(Event.Removal.class),
-    @JsonSubTypes.Type(Event.Run.class)
+    @JsonSubTypes.Type(Event.Run.class),
+    @JsonSubTypes.Type(Event.KeyedCall.class)
 })
 public sealed interface Event {
     record Setup(long time, long retentionMicros) implements Event {}
@@ -182,6 +183,14 @@ public sealed interface Event {
             String location,
             String said)
             implements Event {}
+
+    /**
+     * One exchange with the table whose key columns and name change. An alteration swaps the two columns' names.
+     *
+     * @param name the number of the name that it was sent to; a rename leads to the next
+     * @param found the serials in a plan
+     */
+    record KeyedCall(Call call, int name, KeyedWork work, List<Long> found) implements Event {}
 
     enum Job {
         APPEND,

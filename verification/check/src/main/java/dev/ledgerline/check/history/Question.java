@@ -39,6 +39,7 @@ public record Question(Kind kind, String subject, int task, long version, Condit
         CREATE,
         DROP,
         ALTER,
+        RENAME,
         RESTORE
     }
 

@@ -16,6 +16,10 @@ public record RowWork(Verb verb, String author, String batch, List<Row> rows, lo
     public enum Verb {
         APPEND,
         MERGE,
+        /** Updates only rows of an older revision. */
+        MERGE_IF_NEWER,
+        /** One of several merges at once that share no key, so no conflict may end it. */
+        MERGE_APART,
         DELETE,
         OPTIMIZE,
         VACUUM,

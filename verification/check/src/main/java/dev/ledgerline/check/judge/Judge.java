@@ -36,6 +36,7 @@ public final class Judge {
         }
         new RowRules(history, verdict).check();
         new ReusedNameRules(history, verdict).check();
+        new KeyedRules(history, verdict).check();
         RecoveryRules.checkAll(history, verdict);
         new ServiceRules(run).check();
         return verdict;

@@ -12,6 +12,7 @@ import dev.ledgerline.check.history.RowWork.Row;
 import dev.ledgerline.check.history.RowWork.Verb;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,7 +40,8 @@ final class RowRules {
     /** The exit statuses of a command whose merge was abandoned under it. */
     private static final Set<Integer> MERGE_IS_GONE = Set.of(2, 3);
 
-    private static final Set<Verb> REWRITING = Set.of(Verb.MERGE, Verb.DELETE, Verb.OPTIMIZE);
+    private static final Set<Verb> REWRITING = Set.of(Verb.MERGE, Verb.MERGE_IF_NEWER, Verb.DELETE, Verb.OPTIMIZE);
+    private static final String AUTOMATIC_PACKING = "upkeep";
     private static final Set<Verb> WITH_NOTES = Set.of(Verb.APPEND, Verb.OPTIMIZE);
 
     private static final Pattern ABANDONED =
@@ -90,16 +92,35 @@ final class RowRules {
                         command -> command.work().verb(),
                         TreeMap::new,
                         Collectors.groupingBy(Command::status, TreeMap::new, Collectors.counting())))
-                .forEach((verb, statuses) -> verdict.note("  ledgerline %-10s exit statuses %s"
+                .forEach((verb, statuses) -> verdict.note("  ledgerline %-14s exit statuses %s"
                         .formatted(verb.name().toLowerCase(Locale.ROOT), statuses)));
         if (!commands.isEmpty()) {
             verdict.note("%,d versions of real rows; %,d of their files were deleted"
                     .formatted(log.size(), history.all(Gone.class).size()));
         }
+        notePacking();
+    }
+
+    private void notePacking() {
+        Set<String> live = new HashSet<>();
+        List<Integer> left = new ArrayList<>();
+        for (RowVersion version : log) {
+            version.removes().forEach(live::remove);
+            live.addAll(version.adds());
+            if (version.author().equals(AUTOMATIC_PACKING)) {
+                left.add(live.size());
+            }
+        }
+        if (!left.isEmpty()) {
+            verdict.note("Live files after each automatic packing: " + left + "; at the end: " + live.size());
+        }
     }
 
     private void apply(long version, Map<Long, Row> rows) {
         RowVersion logged = at(version);
+        if (logged.author().equals(AUTOMATIC_PACKING)) {
+            return;
+        }
         Command source = byAuthor.get(logged.author());
         verdict.expect(Promise.ROWS_ONCE, source != null && logged.version() == version, "no command explains", logged);
         if (source == null) {
@@ -115,6 +136,8 @@ final class RowRules {
         for (Row row : work.rows()) {
             if (work.verb() == Verb.DELETE) {
                 rows.remove(row.id());
+            } else if (work.verb() == Verb.MERGE_IF_NEWER) {
+                rows.merge(row.id(), row, (old, sent) -> sent.revision() > old.revision() ? sent : old);
             } else {
                 rows.put(row.id(), row);
             }
@@ -127,6 +150,11 @@ final class RowRules {
         if (work.verb() == Verb.DELETE) {
             boolean deleted = work.rows().stream().noneMatch(row -> rows.containsKey(row.id()));
             verdict.expect(Promise.ROWS_ONCE, deleted, "rows outlived", command);
+        } else if (work.verb() == Verb.MERGE_IF_NEWER) {
+            boolean merged = work.rows().stream()
+                    .allMatch(row ->
+                            rows.getOrDefault(row.id(), new Row(row.id(), 0)).revision() >= row.revision());
+            verdict.expect(Promise.ROWS_ONCE, merged, "rows are missing or older after", command);
         } else if (work.verb() == Verb.QUERY) {
             Map<Row, Integer> surplus = new HashMap<>();
             command.found().forEach(row -> surplus.merge(row, 1, Integer::sum));
@@ -155,7 +183,7 @@ final class RowRules {
             return;
         }
         verdict.expect(Promise.ROWS_ONCE, command.version() <= log.size(), "the log ends before", command);
-        if (work.verb() == Verb.APPEND || work.verb() == Verb.MERGE) {
+        if (work.verb() == Verb.APPEND || work.verb() == Verb.MERGE || work.verb() == Verb.MERGE_APART) {
             // A repeated append may name any later version.
             boolean repeat = !work.batch().equals(work.author());
             boolean landed = landings.stream()

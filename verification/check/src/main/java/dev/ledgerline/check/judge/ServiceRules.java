@@ -4,6 +4,7 @@ import dev.ledgerline.check.history.Answer;
 import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Event.Delivery;
 import dev.ledgerline.check.history.Event.Fault;
+import dev.ledgerline.check.history.Event.KeyedCall;
 import dev.ledgerline.check.history.Event.Malformed;
 import dev.ledgerline.check.history.Event.Resource;
 import dev.ledgerline.check.history.Event.Usage;
@@ -27,6 +28,7 @@ record ServiceRules(Case run) {
         run.history().all(Malformed.class).forEach(reply -> run.expect(Promise.SOUND, false, reply));
         run.history().all(Call.class).forEach(this::checkSoundness);
         run.history().all(Delivery.class).forEach(delivery -> checkSoundness(delivery.call()));
+        run.history().all(KeyedCall.class).forEach(keyed -> checkSoundness(keyed.call()));
         for (Usage usage : run.history().all(Usage.class)) {
             if (usage.resource() == Resource.MEMORY) {
                 run.expect(Promise.MEMORY, usage.peakBytes() * 100 <= usage.limitBytes() * MOST_MEMORY_PERCENT, usage);

@@ -31,6 +31,13 @@ public final class Crowd {
         }));
     }
 
+    public void addOnce(Step step) {
+        members.add(threads.submit(() -> {
+            step.run();
+            return Boolean.TRUE;
+        }));
+    }
+
     /** Lets no new step begin. */
     public void dismiss() {
         stopped.countDown();

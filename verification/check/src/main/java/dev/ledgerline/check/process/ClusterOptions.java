@@ -25,6 +25,11 @@ public final class ClusterOptions {
             description = "Start this MinIO on loopback, and keep the tables there.")
     Optional<Path> minio = Optional.empty();
 
+    @Option(
+            names = "--distant",
+            description = "Put MinIO behind the relay of `ledgerline bench`, which adds S3's delays.")
+    boolean distant;
+
     @Option(names = "--partitions", description = "Cut coordinators off too. Needs root and nftables.")
     boolean partitions;
 

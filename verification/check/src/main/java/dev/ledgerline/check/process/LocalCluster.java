@@ -34,9 +34,10 @@ public final class LocalCluster implements AutoCloseable {
     public LocalCluster(Path directory, ClusterOptions options) throws IOException, InterruptedException {
         this.directory = directory.toAbsolutePath();
         this.options = options;
-        store = options.minio.isPresent()
+        Store near = options.minio.isPresent()
                 ? Store.onMinio(options.minio.get(), this.directory)
                 : Store.inDirectory(this.directory);
+        store = options.distant && near.isRemote() ? near.behindRelay(options.launcher, this.directory) : near;
         Runtime.getRuntime().addShutdownHook(cleanUpOnInterrupt);
         network = options.partitions ? Optional.of(new Network(store.port())) : Optional.empty();
     }
@@ -110,8 +111,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Target target(String table) {
-        return new Target(
-                urls(), tokens, table, store.server().isEmpty() ? Optional.of(store.folder()) : Optional.empty());
+        return new Target(urls(), tokens, table, store.isRemote() ? Optional.empty() : Optional.of(store.folder()));
     }
 
     /** Shows a table's objects by name, without the product's help. With MinIO each is a folder. */
@@ -121,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Reads and changes the store behind the product's back. */
     public Shelf openShelf() {
-        return store.server().isPresent() ? new BucketShelf(store.environment()) : new DirectoryShelf();
+        return store.isRemote() ? new BucketShelf(store.environment()) : new DirectoryShelf();
     }
 
     /** A second store, beside the one of the tables. */
@@ -173,7 +173,7 @@ public final class LocalCluster implements AutoCloseable {
     /** The ways in which this cluster's coordinators can be cut off. */
     List<Network.Cut> cuts() {
         return Stream.of(Network.Cut.values())
-                .filter(cut -> network.isPresent() && (store.server().isPresent() || !cut.needsStoreServer()))
+                .filter(cut -> network.isPresent() && (store.isRemote() || !cut.needsStoreServer()))
                 .toList();
     }
 
@@ -197,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
     private void destroy() {
         workers.forEach(Program::destroy);
         coordinators.forEach(Program::destroy);
-        store.server().ifPresent(Program::destroy);
+        store.servers().forEach(Program::destroy);
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.ledgerline.check.history.Answer;
+import dev.ledgerline.check.history.Event;
 import dev.ledgerline.check.history.Event.Call;
 import dev.ledgerline.check.history.Event.Exchange;
 import dev.ledgerline.check.history.Event.Malformed;
@@ -28,9 +29,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 
 /** Sends requests about the name to any of the coordinators, and records each exchange. Thread-safe. */
-final class NameClient {
+public final class NameClient {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String TABLE_ID = "Ledgerline-Table-Id";
     private static final String POSITION = "Ledgerline-Position";
@@ -46,7 +48,7 @@ final class NameClient {
     private volatile String position = "";
 
     /** The key and the table's id may be empty. */
-    record Request(Question question, String method, String route, String key, String body, String table) {
+    public record Request(Question question, String method, String route, String key, String body, String table) {
         static Request read(Question question, String route, String table) {
             return new Request(question, "GET", route, "", "", table);
         }
@@ -56,15 +58,15 @@ final class NameClient {
         }
     }
 
-    /** An entry of a plan. The only column's minimum is the serial of the commit that added it. */
-    record Entry(String path, long serial) {}
+    /** An entry of a plan. The minimum of its column {@code serial} tells which it is. */
+    public record Entry(String path, long serial) {}
 
-    record Reply(Answer answer, String table, List<JsonNode> lines) {
+    public record Reply(Answer answer, String table, List<JsonNode> lines) {
         static Reply none(String why) {
             return new Reply(Answer.none(why), "", List.of());
         }
 
-        List<Entry> entries() {
+        public List<Entry> entries() {
             return lines.stream()
                     .filter(line -> line.has("add"))
                     .map(line -> new Entry(
@@ -78,24 +80,34 @@ final class NameClient {
         }
     }
 
-    NameClient(Target target, Recorder recorder) {
+    public NameClient(Target target, Recorder recorder) {
         this.target = target;
         this.recorder = recorder;
         attempts = new Attempts(target.coordinators().size());
     }
 
     Reply untilSettled(Request request) throws InterruptedException {
+        return untilSettled(target.table(), request, (call, reply) -> asExchange(request, call, reply));
+    }
+
+    public Reply untilSettled(String name, Request request, BiFunction<Call, Reply, Event> asEvent)
+            throws InterruptedException {
         return attempts.untilSettled(
-                        number -> once(request, number), anyCoordinator(), PATIENCE, reply -> reply.answer()
-                                .settled())
+                        number -> once(name, request, number, asEvent),
+                        anyCoordinator(),
+                        PATIENCE,
+                        reply -> reply.answer().settled())
                 .orElse(Reply.none("gave up"));
     }
 
     void late(Request request, long delayMillis) {
-        attempts.late(number -> once(request, number), anyCoordinator(), delayMillis);
+        attempts.late(
+                number -> once(target.table(), request, number, (call, reply) -> asExchange(request, call, reply)),
+                anyCoordinator(),
+                delayMillis);
     }
 
-    void finish() throws InterruptedException {
+    public void finish() throws InterruptedException {
         attempts.finish();
     }
 
@@ -103,21 +115,25 @@ final class NameClient {
         return ThreadLocalRandom.current().nextInt(target.coordinators().size());
     }
 
-    private Reply once(Request request, int coordinator) throws InterruptedException {
+    private Reply once(String name, Request request, int coordinator, BiFunction<Call, Reply, Event> asEvent)
+            throws InterruptedException {
         String url = target.coordinator(coordinator);
         long start = recorder.now();
-        Reply reply = exchange(url, request);
+        Reply reply = exchange(url, name, request);
         Call call = new Call(url, start, recorder.now(), request.question(), reply.answer());
-        List<Long> files = request.question().kind() == Kind.PLAN
-                ? reply.entries().stream().map(Entry::serial).toList()
-                : List.of();
-        recorder.add(new Exchange(call, request.table(), reply.table(), reply.location(), files));
+        recorder.add(asEvent.apply(call, reply));
         return reply;
     }
 
-    private Reply exchange(String url, Request request) throws InterruptedException {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(
-                        URI.create(url + "/v1/tables/" + target.table() + request.route()))
+    private static Exchange asExchange(Request request, Call call, Reply reply) {
+        List<Long> files = request.question().kind() == Kind.PLAN
+                ? reply.entries().stream().map(Entry::serial).toList()
+                : List.of();
+        return new Exchange(call, request.table(), reply.table(), reply.location(), files);
+    }
+
+    private Reply exchange(String url, String name, Request request) throws InterruptedException {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(url + "/v1/tables/" + name + request.route()))
                 .method(request.method(), BodyPublishers.ofString(request.body()))
                 .header("Authorization", "Bearer " + target.tokens().admin());
         if (!request.key().isEmpty()) {

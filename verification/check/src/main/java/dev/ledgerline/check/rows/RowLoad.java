@@ -27,11 +27,15 @@ public final class RowLoad {
     private static final int CONTESTED_IDS = 50;
 
     private static final int LAST_TRIES = 10;
+    private static final int MERGES_APART = 10;
+    private static final List<String> KEYED_AND_PACKED =
+            List.of("--key-columns=id", "--upkeep=auto", "--cluster-by=id", "--target-size=64KiB");
 
     private final RowTable table;
     private final Watcher watcher;
     private final NoteAger noteAger;
     private final Random random;
+    private final boolean keyed;
     private final AtomicLong revision = new AtomicLong();
 
     /** An append beside a merge counts as coming after it, whatever their versions. So merges stay below this id. */
@@ -40,7 +44,9 @@ public final class RowLoad {
     private List<String> openMerges = List.of();
     private RowWork batch;
 
-    public RowLoad(LocalCluster cluster, Recorder recorder, Random random) {
+    /** A {@code keyed} table packs itself, and gets conditional merges and crowds of merges too. */
+    public RowLoad(LocalCluster cluster, Recorder recorder, Random random, boolean keyed) {
+        this.keyed = keyed;
         table = new RowTable(
                 new Shell(cluster, cluster.target(RowTable.NAME).tokens().admin()), recorder);
         watcher = new Watcher(cluster, recorder);
@@ -51,7 +57,7 @@ public final class RowLoad {
 
     /** Creates the table with its first batch, so that it has files to lose however few commands succeed later. */
     public void fill(Duration retention) throws IOException, InterruptedException {
-        table.create(retention);
+        table.create(retention, keyed ? KEYED_AND_PACKED : List.of());
         append();
     }
 
@@ -77,7 +83,12 @@ public final class RowLoad {
             working.add(200, this::append);
             working.add(1_500, this::mergeOrDelete);
             working.add(1_500, this::mergeOrDelete);
-            working.add(2_000, this::optimize);
+            if (keyed) {
+                working.add(1_500, this::mergeIfNewer);
+                working.add(10_000, this::mergeApart);
+            } else {
+                working.add(2_000, this::optimize);
+            }
             working.add(2_000, () -> table.runAtRisk(RowWork.of(Verb.VACUUM, List.of()), random));
             working.add(500, this::query);
             working.add(3, noteAger::step);
@@ -113,6 +124,23 @@ public final class RowLoad {
         }
         RowWork work = RowWork.of(random.nextInt(3) == 0 ? Verb.DELETE : Verb.MERGE, revised(ids.distinct()));
         table.runAtRisk(work, random, "--tasks=" + random.nextInt(1, 5), "--workers-only=" + (random.nextInt(3) == 0));
+    }
+
+    private void mergeIfNewer() throws IOException, InterruptedException {
+        LongStream ids = random.longs(30, 0, CONTESTED_IDS + BATCH_ROWS).filter(id -> id < firstUnconfirmedId.get());
+        table.runAtRisk(RowWork.of(Verb.MERGE_IF_NEWER, revised(ids.distinct())), random);
+    }
+
+    /** Each merge updates old keys and inserts new ones. They lie below zero, where nobody else writes. */
+    private void mergeApart() throws InterruptedException {
+        Crowd merging = new Crowd();
+        for (int merge = 0; merge < MERGES_APART; merge++) {
+            long own = merge;
+            LongStream ids = random.longs(10, -40, 0).distinct().map(step -> step * MERGES_APART + own);
+            RowWork work = RowWork.of(Verb.MERGE_APART, revised(ids));
+            merging.addOnce(() -> table.run(work, Optional.empty()));
+        }
+        merging.stop();
     }
 
     private List<Row> revised(LongStream ids) {
@@ -160,6 +188,6 @@ public final class RowLoad {
     }
 
     private static RowWork everything(long version) {
-        return RowWork.query(version, 0, Long.MAX_VALUE);
+        return RowWork.query(version, -Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }

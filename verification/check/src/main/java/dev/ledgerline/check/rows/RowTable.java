@@ -36,8 +36,8 @@ final class RowTable {
         this.recorder = recorder;
     }
 
-    void create(Duration retention) throws IOException, InterruptedException {
-        Shell.Result created = administer(
+    void create(Duration retention, List<String> options) throws IOException, InterruptedException {
+        List<String> arguments = new ArrayList<>(List.of(
                 "create",
                 NAME,
                 "--schema",
@@ -47,7 +47,9 @@ final class RowTable {
                 "--checkpoint-interval",
                 "5",
                 "--retention",
-                retention.toString());
+                retention.toString()));
+        arguments.addAll(options);
+        Shell.Result created = administer(arguments.toArray(String[]::new));
         if (created.status() != 0) {
             throw new IllegalStateException("The table " + NAME + " could not be created: " + created);
         }
@@ -111,7 +113,17 @@ final class RowTable {
         String author = "--author=" + work.author();
         return switch (work.verb()) {
             case APPEND -> List.of("append", NAME, Shell.INPUT, author);
-            case MERGE -> List.of("merge", NAME, "--source", Shell.INPUT, "--on", "id", author);
+            case MERGE_IF_NEWER ->
+                List.of(
+                        "merge",
+                        NAME,
+                        "--source",
+                        Shell.INPUT,
+                        "--on",
+                        "id",
+                        author,
+                        "--update-if=source.revision > target.revision");
+            case MERGE, MERGE_APART -> List.of("merge", NAME, "--source", Shell.INPUT, "--on", "id", author);
             case DELETE ->
                 List.of(
                         "delete",
