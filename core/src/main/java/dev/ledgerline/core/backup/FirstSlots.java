@@ -41,7 +41,7 @@ final class FirstSlots {
     }
 
     /**
-     * Has the log stand at {@code least} or later, and returns where it stands.
+     * Has the log stand at {@code least} or later, and returns its first version. Another process may publish it meanwhile.
      *
      * @param wanted the version to go to, if it stands before {@code least}
      */
@@ -56,7 +56,7 @@ final class FirstSlots {
                     && seen.version() >= least
                     && seen.sequencer() == null
                     && !seen.isCheckpointDue()) {
-                return seen.version();
+                return seen.oldestVersion();
             }
             try {
                 table.takeover().attempt(seen, "");
@@ -66,7 +66,7 @@ final class FirstSlots {
                 TableState root = table.roots().write(table.head().current());
                 submit(draft -> List.of(new Entry.Checkpointed(root.version(), root.slot())));
                 table.takeover().standDown(Duration.ZERO);
-                return root.version();
+                return root.oldestVersion();
             } catch (NotSequencerException e) {
                 if (takeovers == TAKEOVERS) {
                     throw LedgerlineException.busy("Another coordinator is finishing this recovery. Try again.");

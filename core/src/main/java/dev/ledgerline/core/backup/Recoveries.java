@@ -86,11 +86,13 @@ public final class Recoveries {
         FirstSlots log = new FirstSlots(root, name, placement, resources);
         long earlier = Math.max(image.version(), lastVersionBeforeDrop(intent.follows()));
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            // Asked first, so that it is the old table's even if another copy of this call publishes meanwhile.
+            long highest = ledger.highestVersion(name);
             if (isPublished(placement, intent)) {
                 return info(placement, log.state().oldestVersion(), intent.follows());
             }
             // The log goes higher only once the old table has passed it, after which no earlier attempt can publish it.
-            long least = Math.max(earlier, ledger.highestVersion(name)) + GAP;
+            long least = Math.max(earlier, highest) + GAP;
             long margin = attempt == 0 ? 0 : FIRST_MARGIN << (2 * attempt - 2);
             long version = log.reach(least, least + margin, intent.tableId(), image);
             try {

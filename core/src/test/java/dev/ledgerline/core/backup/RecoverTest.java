@@ -242,6 +242,33 @@ class RecoverTest {
     }
 
     @Test
+    void twoCopiesOfItsLastRequestAgreeOnTheVersionAndSkipNoMore() {
+        AtomicLong published = new AtomicLong(1);
+        for (int step = 0; published.getAndSet(0) > 0; step++) {
+            try (Site fork = site.fork()) {
+                Node slow = fork.start();
+                Node quick = fork.start();
+                int skipped = step;
+                Recover.Result result = new Recover(slow.copier(), REPLACE)
+                        .run(slow.store.under(Site.BACKUPS), Site.NAME, slow.recoveries()::begin, id -> {
+                            slow.store.at(skipped, any -> true, () -> {
+                                published.set(quick.recoveries().publish(id).version());
+                                quick.append("next");
+                            });
+                            return slow.recoveries().publish(id);
+                        });
+
+                if (published.get() > 0) {
+                    assertThat(result.table().version()).as("step %d", step).isEqualTo(published.get());
+                    assertThat(fork.start().info().version())
+                            .as("step %d", step)
+                            .isEqualTo(published.get() + 1);
+                }
+            }
+        }
+    }
+
+    @Test
     void aRecoveryThatWasPausedAtAnyStepUndoesNothingOfOneThatOvertookIt() {
         AtomicBoolean paused = new AtomicBoolean(true);
         for (int step = 0; paused.getAndSet(false); step++) {
