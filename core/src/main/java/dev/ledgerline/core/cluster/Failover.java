@@ -143,11 +143,24 @@ final class Failover {
         }
         LOG.info("Missing {}, the sequencer of {}. Asking {}.", silent.address(), table.name(), second);
         if (heirs.indexOf(second) < heirs.indexOf(peers.self())) {
-            follow(new Motion(silent, second, false));
+            try {
+                follow(new Motion(silent, second, false));
+            } catch (PeerUnreachableException e) {
+                noteLossOfHeir(silent, second);
+                throw e;
+            }
         } else {
             Motion motion = new Motion(silent, peers.self(), false);
             line.call(second, motion);
             inherit(motion);
+        }
+    }
+
+    /** The wait for the heir counts towards the patience with its term, if it has begun one. */
+    private void noteLossOfHeir(Entry.Fence silent, String heir) {
+        health.missed(silent, platform.nanoTime());
+        if (peers.suspicion(heir) >= 1) {
+            health.leftUnanswered(heir, platform.nanoTime());
         }
     }
 
@@ -184,7 +197,11 @@ final class Failover {
         if (next == null || next.ordinal() <= last.ordinal()) {
             throw LedgerlineException.busy("This coordinator could not take the table over.");
         }
-        health.forgetLoss();
+        if (head.leads(head.peek())) {
+            health.forgetLoss();
+        } else if (!motion.isWilling()) {
+            health.missed(last, platform.nanoTime());
+        }
         return next.term();
     }
 

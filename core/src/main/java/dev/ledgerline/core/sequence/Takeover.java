@@ -35,6 +35,7 @@ public final class Takeover {
     private final Lock turn;
     private final Lock inheriting;
     private volatile long abstainUntilNanos;
+    private volatile @Nullable Long markingSinceNanos;
 
     // Only the thread that renews uses these.
     private Entry.@Nullable Fence unmarked;
@@ -75,6 +76,12 @@ public final class Takeover {
     public void awaitInheritance() {
         LockWaits.await(inheriting, "taking the table over");
         inheriting.unlock();
+    }
+
+    /** Whether a takeover has waited this long for its first write. Reads nothing. */
+    public boolean hasBeenStuckFor(Duration period) {
+        Long sinceNanos = markingSinceNanos;
+        return sinceNanos != null && platform.nanoTime() - sinceNanos >= period.toNanos();
     }
 
     private void unlessSettled(TableState seen, Runnable takeover) {
@@ -288,8 +295,10 @@ public final class Takeover {
 
     /** Draws another term if the store leaves the marker of the first in doubt. */
     private long newTerm() {
+        long startNanos = platform.nanoTime();
         for (int attempt = 1; ; attempt++) {
             long term = platform.randomLong();
+            markingSinceNanos = startNanos;
             try {
                 log.markers().create(term);
                 return term;
@@ -297,6 +306,8 @@ public final class Takeover {
                 if (attempt == MARKER_ATTEMPTS) {
                     throw e;
                 }
+            } finally {
+                markingSinceNanos = null;
             }
         }
     }

@@ -16,6 +16,9 @@ final class StoreContact {
     private static final Duration SILENCE = Duration.ofSeconds(1);
     private static final Duration ASK_AFTER = Duration.ofMillis(250);
 
+    /** The others have already waited for one sequencer, and can take the table themselves. */
+    private static final Duration SLOW_TAKEOVER = Duration.ofMillis(400);
+
     /** After an outage, the logs that met it have this long to answer again. */
     private static final Duration TIME_TO_RECOVER = Duration.ofSeconds(2);
 
@@ -45,6 +48,7 @@ final class StoreContact {
         boolean isRecovering = !hasPassed(TIME_TO_RECOVER, regainedNanos);
         return tables.awake().stream()
                 .filter(table -> table.log().leadership().hasBeenStuckFor(SILENCE)
+                        || table.log().takeover().hasBeenStuckFor(SLOW_TAKEOVER)
                         || (!isRecovering && table.log().log().hasBeenSilentFor(SILENCE)))
                 .map(OpenTable::name)
                 .toList();

@@ -3,9 +3,11 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.members.Member;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +128,21 @@ class FailoverTest {
         third.append(1);
 
         assertThat(sequencer()).isEqualTo(heir.self());
+    }
+
+    @Test
+    void anHeirWhoseFirstWriteStallsTellsTheOthersNotToWait() {
+        Stream.of(heir, third).forEach(this::missOld);
+        List<String> stuck = new ArrayList<>();
+        heir.pauseAt(step -> step.isWrite() && step.name().contains(Placement.MARKERS), () -> {
+            cluster.clock.advance(Duration.ofMillis(500));
+            stuck.addAll(heir.ledger.stuckTables());
+        });
+
+        third.append(1);
+
+        assertThat(stuck).containsExactly(TableFixture.NAME);
+        assertThat(heir.ledger.stuckTables()).isEmpty();
     }
 
     private void greet() {
