@@ -6,6 +6,7 @@ import dev.ledgerline.server.admission.Admission;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.IO;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
@@ -47,14 +49,17 @@ public final class HttpListener implements AutoCloseable {
     /** Jetty searches a bucket from its start, so a long one costs more than it saves. */
     private static final int POOLED_BUFFERS_PER_SIZE = 256;
 
+    private final InetSocketAddress address;
+    private final Socket reservation = new Socket();
     private final Server server;
     private final ServerConnector connector;
     private final NetworkConnectionLimit connections;
     private final Traffic traffic;
     private @Nullable Dispatcher dispatcher;
 
-    /** Binds the socket. Connections wait in its backlog until {@link #serve}. */
+    /** Takes the port. Connections are refused until {@link #serve}, so that their clients go elsewhere at once. */
     public HttpListener(InetSocketAddress address, @Nullable SSLContext tls, Admission admission, Observer observer) {
+        this.address = address;
         QueuedThreadPool threads = pool(admission.threads() + NETWORK_THREADS);
         traffic = new Traffic(admission, threads, observer);
         ArrayByteBufferPool buffers =
@@ -67,16 +72,27 @@ public final class HttpListener implements AutoCloseable {
         connections.setEndPointIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
         server.addBean(connections);
         try {
-            connector.open();
+            if (address.getPort() == 0) {
+                // No client knows this port yet.
+                connector.open();
+            } else {
+                reservation.setReuseAddress(true);
+                reservation.bind(address);
+            }
         } catch (IOException e) {
-            throw LedgerlineException.badRequest("Cannot listen on " + address.getHostString() + ":" + address.getPort()
-                    + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage()
-                    + ". Choose another with --listen.");
+            IO.close(reservation);
+            throw cannotListen(e);
         }
     }
 
+    private LedgerlineException cannotListen(IOException e) {
+        return LedgerlineException.badRequest("Cannot listen on " + address.getHostString() + ":" + address.getPort()
+                + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage()
+                + ". Choose another with --listen.");
+    }
+
     public int port() {
-        return connector.getLocalPort();
+        return address.getPort() == 0 ? connector.getLocalPort() : address.getPort();
     }
 
     public int connections() {
@@ -86,6 +102,12 @@ public final class HttpListener implements AutoCloseable {
     public void serve(Site site) {
         dispatcher = new Dispatcher(traffic, site);
         server.setHandler(dispatcher);
+        try {
+            reservation.close();
+            connector.open();
+        } catch (IOException e) {
+            throw cannotListen(e);
+        }
         LifeCycle.start(server);
     }
 
@@ -113,6 +135,7 @@ public final class HttpListener implements AutoCloseable {
     public void close() {
         LifeCycle.stop(server);
         connector.close();
+        IO.close(reservation);
     }
 
     private ServerConnector connector(InetSocketAddress address, @Nullable SSLContext tls) {

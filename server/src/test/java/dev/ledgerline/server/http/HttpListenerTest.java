@@ -16,8 +16,10 @@ import dev.ledgerline.server.Wire;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.monitor.RequestMetrics;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +70,24 @@ class HttpListenerTest {
         get("/probe").reply().expect(204);
         released.complete(null);
         hanging.forEach(wire -> wire.reply().expect(204));
+    }
+
+    @Test
+    void connectionsAreRefusedUntilItServes() {
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port());
+        listener.close();
+
+        try (HttpListener restarted = new HttpListener(address, null, admission, new RequestMetrics())) {
+            assertThatThrownBy(() -> new Socket(address.getAddress(), address.getPort()).close())
+                    .isInstanceOf(ConnectException.class);
+
+            Route probe = Route.of("probe", "GET /probe", Role.ANYONE, Exchange::sendNoContent);
+            restarted.serve(new Site(
+                    List.of(probe), (exchange, role) -> {}, path -> Problem.PROBLEM_JSON, () -> Sequencing.NONE));
+            try (Wire wire = new Wire("http://127.0.0.1:" + restarted.port())) {
+                wire.begin("GET /probe").reply().expect(204);
+            }
+        }
     }
 
     @Test
