@@ -72,6 +72,7 @@ final class S3Clients {
                 .overrideConfiguration(settings -> {
                     // A retry inside the SDK would hide that a refused create may have met its own first attempt.
                     settings.retryStrategy(AwsRetryStrategy.doNotRetry());
+                    settings.addExecutionInterceptor(new SharedXmlParsers());
                     encryption.ifPresent(settings::addExecutionInterceptor);
                 })
                 // Many S3 servers other than Amazon's reject trailing checksums, and want Content-MD5 on deletes.

@@ -32,6 +32,10 @@ import net.sf.jsqlparser.parser.TokenMgrException;
 
 /** Parses SQL with JSqlParser, and copies the part of its syntax that a condition may use into an expression. */
 final class SqlReader {
+    static {
+        LexerTables.shareEqualOnes();
+    }
+
     private static final Map<String, Operator> OPERATORS = Map.of(
             "=", Operator.EQUAL,
             "<>", Operator.NOT_EQUAL,
