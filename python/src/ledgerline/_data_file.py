@@ -11,6 +11,7 @@ from ._conform import from_stored
 from ._folder import open_folder, store_errors
 from ._schema import Column, arrow_schema, is_list
 from ._values import micros_of, value_of
+from ._vectors import deleted_mask
 from .errors import BadRequestError, CorruptError, SchemaError
 from .records import DataFile
 
@@ -39,7 +40,8 @@ def read(file: DataFile, location: str, columns: Sequence[Column], partition_by:
             except ValueError as misfit:
                 raise BadRequestError(f"The partition value '{column.name}' of {name}: {misfit}. {_REWRITE}") from None
             arrays[column.name] = pa.repeat(value, stored.num_rows)
-    return pa.Table.from_arrays([arrays[column.name] for column in columns], schema=arrow_schema(columns))
+    rows = pa.Table.from_arrays([arrays[column.name] for column in columns], schema=arrow_schema(columns))
+    return rows.filter(pc.invert(deleted_mask(file.deletion_vector, rows.num_rows))) if file.deletion_vector else rows
 
 
 def _fetch(file: DataFile, folder: str, name: str) -> pa.Buffer:

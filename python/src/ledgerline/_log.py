@@ -12,27 +12,35 @@ from ._transport import Request, is_json
 from .records import Change, Commit, DataFile
 
 _ARROW = {"Accept": "application/vnd.ledgerline.plan+arrow"}
+_KNOWS_VECTORS = {"Ledgerline-Features": "deletion-vectors"}
 _END_OF_ARROW = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 _VERSIONS_PER_REPLY = 100
 
 
 def plan(
-    routes: TableRoutes, where: str | None, version: int, stats_columns: Sequence[str] | None = None
+    routes: TableRoutes,
+    where: str | None,
+    version: int,
+    stats_columns: Sequence[str] | None = None,
+    *,
+    knows_vectors: bool,
 ) -> list[DataFile]:
     fields = {"version": version, "where": where, "statsColumns": stats_columns and list(stats_columns)}
     body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
-    reply = routes.send(Request("POST", "/files", body, _ARROW, is_whole=lambda body: body.endswith(_END_OF_ARROW)))
+    headers = _ARROW | (_KNOWS_VECTORS if knows_vectors else {})
+    reply = routes.send(Request("POST", "/files", body, headers, is_whole=lambda body: body.endswith(_END_OF_ARROW)))
     return [file for batch in pa.ipc.open_stream(reply.body) for file in _files_in(batch)]
 
 
 def _files_in(batch: pa.RecordBatch) -> Iterator[DataFile]:
     templates = [json.loads(text) for text in batch["template"].dictionary.to_pylist()]
-    statistics = batch["stats"] if "stats" in batch.schema.names else pa.nulls(len(batch))
-    columns = (batch["template"].indices, batch["rest"], batch["size"], statistics)
-    for index, rest, size, stats in zip(*(column.to_pylist() for column in columns), strict=True):
+    texts = (batch[n] if n in batch.schema.names else pa.nulls(len(batch)) for n in ("stats", "deletionVector"))
+    columns = (batch["template"].indices, batch["rest"], batch["size"], *texts)
+    for index, rest, size, stats, vector in zip(*(column.to_pylist() for column in columns), strict=True):
         template = templates[index]
         path = _path(template["path"], rest)
-        yield DataFile(path, size, dict(template["partitionValues"]), template.get("root"), stats)
+        deleted = json.loads(vector)["pathOrInlineDv"] if vector else None
+        yield DataFile(path, size, dict(template["partitionValues"]), template.get("root"), stats, deleted)
 
 
 def _path(pieces: list[str | int | None], rest: bytes) -> str:
@@ -55,18 +63,22 @@ def history(routes: TableRoutes, limit: int, before: int | None) -> list[Commit]
     return [_commit(entry) for entry in routes.send(request).json()["commits"]]
 
 
-def changes(routes: TableRoutes, after: int, wait_seconds: int) -> Iterator[Change]:
+def changes(routes: TableRoutes, after: int, wait_seconds: int, knows_vectors: bool) -> Iterator[Change]:
     newest = routes.describe()["version"]
     if after >= newest:
-        yield from _changes(routes, after, None, wait_seconds)
+        yield from _changes(routes, after, None, wait_seconds, knows_vectors)
     for start in range(after, newest, _VERSIONS_PER_REPLY):
-        yield from _changes(routes, start, min(newest, start + _VERSIONS_PER_REPLY), 0)
+        yield from _changes(routes, start, min(newest, start + _VERSIONS_PER_REPLY), 0, knows_vectors)
 
 
-def _changes(routes: TableRoutes, after: int, until: int | None, wait_seconds: int) -> list[Change]:
+def _changes(
+    routes: TableRoutes, after: int, until: int | None, wait_seconds: int, knows_vectors: bool
+) -> list[Change]:
     route = target("/changes", **{"from": after, "to": until, "wait": wait_seconds or None})
     found: list[Change] = []
-    for line in routes.send(Request("GET", route, wait_seconds=wait_seconds, is_whole=_has_end)).body.splitlines():
+    headers = _KNOWS_VECTORS if knows_vectors else {}
+    request = Request("GET", route, headers=headers, wait_seconds=wait_seconds, is_whole=_has_end)
+    for line in routes.send(request).body.splitlines():
         match json.loads(line):
             case {"commit": entry}:
                 found.append(Change(_commit(entry), [], []))
@@ -83,7 +95,9 @@ def _has_end(body: bytes) -> bool:
 
 
 def _data_file(entry: dict[str, Any]) -> DataFile:
-    return DataFile(entry["path"], entry["size"], dict(entry.get("partitionValues") or {}), entry.get("root"))
+    partition = dict(entry.get("partitionValues") or {})
+    deleted = entry.get("deletionVector", {}).get("pathOrInlineDv")
+    return DataFile(entry["path"], entry["size"], partition, entry.get("root"), None, deleted)
 
 
 def _commit(entry: dict[str, Any]) -> Commit:

@@ -14,6 +14,8 @@ class DataFile:
     root: str | None = None
     stats: str | None = None
     """JSON text, so that every number stays exact. Only `Table.files` fills it in."""
+    deletion_vector: str | None = None
+    """The rows that a reader must skip, as the Z85 text of Delta Lake's inline vectors."""
 
 
 @dataclass(frozen=True)

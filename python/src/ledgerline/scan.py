@@ -35,7 +35,7 @@ class Scan:
         self.version: int = table["version"]
         self.schema: pa.Schema = arrow_schema(shown)
         # The coordinator judges the condition first, so that only a valid one is parsed here.
-        self.files: list[DataFile] = _log.plan(routes, where, self.version)
+        self.files: list[DataFile] = _log.plan(routes, where, self.version, knows_vectors=True)
         self._condition = Condition(where, known) if where and where.strip() else None
         needed = {*self.schema.names, *(self._condition.column_names if self._condition else ())}
         self._columns = [column for column in known if column.name in needed]

@@ -45,10 +45,24 @@ class Table:
         return Scan(self._routes, where, version, columns)
 
     def files(
-        self, where: str | None = None, version: int | None = None, *, stats_columns: Sequence[str] | None = None
+        self,
+        where: str | None = None,
+        version: int | None = None,
+        *,
+        stats_columns: Sequence[str] | None = None,
+        deletion_vectors: bool = False,
     ) -> list[DataFile]:
-        """The files that may match. With `stats_columns`, each has `numRecords` and those columns' statistics."""
-        return _log.plan(self._routes, where, self.version() if version is None else version, stats_columns)
+        """The files that may match. With `stats_columns`, each has `numRecords` and those columns' statistics.
+
+        With `deletion_vectors`, the caller undertakes to skip the rows in each file's. Tables that use them need it.
+        """
+        return _log.plan(
+            self._routes,
+            where,
+            self.version() if version is None else version,
+            stats_columns,
+            knows_vectors=deletion_vectors,
+        )
 
     def history(self, limit: int = 100, *, before: int | None = None) -> list[Commit]:
         """Up to 1,000 versions, newest first."""
@@ -58,6 +72,6 @@ class Table:
         """The tagged versions, which can be given to `scan`."""
         return _log.tags(self._routes)
 
-    def changes(self, after: int, *, wait_seconds: int = 0) -> Iterator[Change]:
+    def changes(self, after: int, *, wait_seconds: int = 0, deletion_vectors: bool = False) -> Iterator[Change]:
         """The versions from `after` + 1 to the newest. If there is none yet, waits for one, for 60 s at most."""
-        return _log.changes(self._routes, after, wait_seconds)
+        return _log.changes(self._routes, after, wait_seconds, deletion_vectors)

@@ -2,7 +2,9 @@ package dev.ledgerline.api;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.Serializable;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a data file that are no longer in the table, in the form of Delta Lake's inline vectors.
@@ -30,6 +32,14 @@ public record DeletionVector(String storageType, String pathOrInlineDv, int size
     /** The magic number D1 D3 39 64, and the rows' positions, from 0, as a portable Roaring bitmap of 64 bits. */
     public byte[] bytes() {
         return Arrays.copyOf(Z85.decode(pathOrInlineDv), sizeInBytes);
+    }
+
+    public String toJson() {
+        return new String(Json.toBytes(this), StandardCharsets.UTF_8);
+    }
+
+    public static @Nullable DeletionVector parse(@Nullable String json) {
+        return json == null ? null : Json.readRequest(json.getBytes(StandardCharsets.UTF_8), DeletionVector.class);
     }
 
     /** For a reader that would take deleted rows for live ones. */

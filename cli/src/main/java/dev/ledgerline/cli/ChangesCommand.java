@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -32,6 +33,9 @@ final class ChangesCommand extends TableCommand {
             description = "Go on to print new commits as they come.")
     private boolean follow;
 
+    @Mixin
+    private VectorsOption vectors = new VectorsOption();
+
     @Override
     void run(TableClient named) throws IOException {
         if (follow && to != null) {
@@ -41,7 +45,7 @@ final class ChangesCommand extends TableCommand {
             throw LedgerlineException.badRequest("Say where to start with --from, or give --follow.");
         }
         TableInfo newest = named.describe();
-        TableClient table = named.withId(newest.id());
+        TableClient table = vectors.statedIn(named.withId(newest.id()));
         long start = from == null ? newest.version() : from;
         try (OutputStream lines = new BufferedOutputStream(new StandardOutput(), 1 << 16)) {
             if (follow) {

@@ -55,12 +55,15 @@ final class CommitCommand extends TableCommand {
     @Mixin
     private OutputOption output = new OutputOption();
 
+    @Mixin
+    private VectorsOption vectors = new VectorsOption();
+
     @Override
     void run(TableClient table) throws IOException {
         long committed;
         try (InputFile input = InputFile.open(file);
                 Progress progress = Progress.start("Committing", Files.size(input.path()), "bytes")) {
-            committed = table.commit(Actions.jsonLines(input.path(), progress::set), options());
+            committed = vectors.statedIn(table).commit(Actions.jsonLines(input.path(), progress::set), options());
         }
         output.printVersion("Committed", committed);
     }

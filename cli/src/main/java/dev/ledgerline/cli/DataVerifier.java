@@ -52,7 +52,7 @@ final class DataVerifier {
         DataVerifier verifier = new DataVerifier(table.describe(At.version(version)));
         PlanRequest all = PlanRequest.ALL.at(At.version(version));
         for (Split split : table.splits(all, BATCH_FILES).splits()) {
-            try (Plan plan = table.plan(all.withStats(true), version, split)) {
+            try (Plan plan = table.withDeletionVectors().plan(all.withStats(true), version, split)) {
                 verifier.check(plan.toList());
             }
         }
@@ -100,7 +100,10 @@ final class DataVerifier {
     }
 
     private void check(List<DataFile> files) {
-        check.problemsOf(info, files, notices::add).forEach(problems::add);
+        // Statistics cover deleted rows too.
+        List<DataFile> whole =
+                files.stream().map(file -> file.withDeletionVector(null)).toList();
+        check.problemsOf(info, whole, notices::add).forEach(problems::add);
     }
 
     private Findings findings() {

@@ -53,14 +53,17 @@ final class FilesCommand extends TableCommand {
             description = "json (the plan's lines, and the default), paths, count or arrow.")
     private Format format = Format.JSON;
 
+    @Mixin
+    private VectorsOption vectors = new VectorsOption();
+
     @Override
     void run(TableClient table) throws IOException {
         PlanRequest request = statsColumns.isEmpty()
                 ? plan.request().withStats(stats)
                 : plan.request().withStatsColumns(statsColumns);
         switch (format) {
-            case JSON -> copy(table, request, PlanFormat.JSON_LINES);
-            case ARROW -> copy(table, request, PlanFormat.ARROW);
+            case JSON -> copy(vectors.statedIn(table), request, PlanFormat.JSON_LINES);
+            case ARROW -> copy(vectors.statedIn(table), request, PlanFormat.ARROW);
             case PATHS -> printPaths(table, request);
             case COUNT ->
                 StandardOutput.print(table.splits(request, Integer.MAX_VALUE).files() + "\n");

@@ -51,7 +51,7 @@ abstract class OlderFiles {
 
             @Override
             void forEachRemoved(long version, Consumer<String> reader) {
-                table.actions(version, new ActionSink() {
+                table.withDeletionVectors().actions(version, new ActionSink() {
                     @Override
                     public void add(DataFile file) {}
 

@@ -108,6 +108,10 @@ public record DataFile(
                 path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
     }
 
+    public long deletedRows() {
+        return deletionVector == null ? 0 : deletionVector.cardinality();
+    }
+
     /** Where the file lies, given its table's {@link TableInfo#location()}. */
     public String location(String tableLocation) {
         String folder = root == null ? tableLocation : root;

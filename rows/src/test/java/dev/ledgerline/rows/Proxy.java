@@ -2,6 +2,7 @@ package dev.ledgerline.rows;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.client.LedgerlineClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -62,6 +63,10 @@ public final class Proxy implements AutoCloseable {
                     .method(
                             exchange.getRequestMethod(),
                             BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+            String features = exchange.getRequestHeaders().getFirst(DeletionVector.HEADER);
+            if (features != null) {
+                request.header(DeletionVector.HEADER, features);
+            }
             if (key != null) {
                 request.header("Idempotency-Key", key);
             }

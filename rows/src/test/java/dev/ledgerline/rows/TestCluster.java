@@ -90,7 +90,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public List<String> livePaths(String table) {
-        try (Plan plan = client.table(table).plan(PlanRequest.ALL)) {
+        try (Plan plan = client.table(table).withDeletionVectors().plan(PlanRequest.ALL)) {
             return plan.toList().stream().map(DataFile::path).sorted().toList();
         }
     }

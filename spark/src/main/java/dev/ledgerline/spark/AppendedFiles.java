@@ -84,9 +84,7 @@ final class AppendedFiles {
 
     /** The files that a restore adds were in the table before. */
     private static boolean onlyAdds(CommitInfo commit) {
-        return commit.dataChange()
-                && commit.removed() == 0
-                && !commit.operation().equals("restore");
+        return commit.dataChange() && !commit.endsRows() && !commit.operation().equals("restore");
     }
 
     private boolean replacesRows(CommitInfo commit) {

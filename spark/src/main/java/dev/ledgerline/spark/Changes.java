@@ -10,6 +10,7 @@ import dev.ledgerline.client.Plan;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -58,7 +59,7 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
     }
 
     static boolean isAppend(CommitInfo commit) {
-        return commit.removed() == 0 && !READ_FIRST.contains(commit.operation());
+        return !commit.endsRows() && !READ_FIRST.contains(commit.operation());
     }
 
     static boolean isInsertAfterReading(CommitInfo commit) {
@@ -95,7 +96,11 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
         RoaringBitmap groups = new RoaringBitmap();
         ActionSink removals = new ActionSink() {
             @Override
-            public void add(DataFile file) {}
+            public void add(DataFile file) {
+                if (file.deletionVector() != null) {
+                    remove(file.path(), true);
+                }
+            }
 
             @Override
             public void remove(String path, boolean dataChange) {
@@ -119,7 +124,8 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
         try (Plan plan = table.client().plan(PlanRequest.where(where).at(At.version(version)))) {
             for (DataFile file : plan) {
                 if (groups.holds(file.path())) {
-                    sum += UUID.nameUUIDFromBytes(file.path().getBytes(StandardCharsets.UTF_8))
+                    sum += UUID.nameUUIDFromBytes((file.path() + Objects.toString(file.deletionVector(), ""))
+                                    .getBytes(StandardCharsets.UTF_8))
                             .getLeastSignificantBits();
                 }
             }

@@ -106,7 +106,11 @@ record Commit(
                             effect.after(memory, table).stateIn(options));
             // A stream runs beside the program, like another writer.
             if (options.app() == null) {
-                memory.committed(result.version(), effect.inserts(), change.removeCount() > 0, tookRowsFromProgram);
+                memory.committed(
+                        result.version(),
+                        effect.inserts(),
+                        change.removeCount() > 0 || effect.marks() != Effect.Marks.NONE,
+                        tookRowsFromProgram);
             }
             return result;
         } finally {

@@ -137,11 +137,11 @@ final class EarlierRows {
                 continue;
             }
             Changes own = Changes.since(
-                    held.knownToProgramUntil, table, commit -> commit.removed() > 0 && isPastProgram(commit, held));
+                    held.knownToProgramUntil, table, commit -> commit.endsRows() && isPastProgram(commit, held));
             if (own.isEmpty()) {
                 held.knownToProgramUntil = Math.max(held.knownToProgramUntil, table.version());
             } else if (own.mayTouch(held.look().where(), FileGroups.ALL)
-                    && Changes.withRearrangements(held.knownToProgramUntil, table, commit -> commit.removed() > 0)
+                    && Changes.withRearrangements(held.knownToProgramUntil, table, CommitInfo::endsRows)
                             .mayTouch(null, reached)) {
                 throw refusal(held.look());
             }
@@ -224,7 +224,7 @@ final class EarlierRows {
         return Changes.withRearrangements(
                         held.completeUntil,
                         table,
-                        commit -> commit.removed() > 0 && !(commit.dataChange() && isUnseen(commit, held)))
+                        commit -> commit.endsRows() && !(commit.dataChange() && isUnseen(commit, held)))
                 .removedFiles();
     }
 

@@ -23,14 +23,23 @@ record Effect(
         @Nullable Read read,
         boolean isSerializable,
         String remedy,
-        @Nullable KeptRows kept) {
+        @Nullable KeptRows kept,
+        Marks marks) {
+
+    /** Whether it deletes rows by deletion vectors, and how it then conflicts with others that do. */
+    enum Marks {
+        NONE,
+        BY_FILE,
+        BY_ROW
+    }
+
     /** The condition travels in a URL. Leaving it out only makes conflicts more likely. */
     private static final int LONGEST_STATED_CONDITION_BYTES = 1500;
 
     private static final String APPEND = "append";
 
     static Effect append() {
-        return new Effect(APPEND, null, PartitionFilter.ALL, true, null, false, "", null);
+        return new Effect(APPEND, null, PartitionFilter.ALL, true, null, false, "", null, Marks.NONE);
     }
 
     /** The first rows of a new table. They conflict with a replacement that has come in between. */
@@ -39,26 +48,30 @@ record Effect(
     }
 
     static Effect replacing(String operation, FileSelection files, PartitionFilter partitions, boolean inserts) {
-        return new Effect(operation, files, partitions, inserts, Read.of(files), false, "", null);
+        return new Effect(operation, files, partitions, inserts, Read.of(files), false, "", null, Marks.NONE);
     }
 
     /** An append that has read its table is a merge to other writers. */
     Effect alsoReading(Read more) {
         String name = operation.equals(APPEND) ? "merge" : operation;
         Read all = read == null ? more : read.and(more);
-        return new Effect(name, replaced, partitions, inserts, all, isSerializable, remedy, kept);
+        return new Effect(name, replaced, partitions, inserts, all, isSerializable, remedy, kept, marks);
     }
 
     Effect from(Read other, boolean serializable) {
-        return new Effect(operation, replaced, partitions, inserts, other, serializable, remedy, kept);
+        return new Effect(operation, replaced, partitions, inserts, other, serializable, remedy, kept, marks);
     }
 
     Effect checked(boolean serializable, String onConflict) {
-        return new Effect(operation, replaced, partitions, inserts, read, serializable, onConflict, kept);
+        return new Effect(operation, replaced, partitions, inserts, read, serializable, onConflict, kept, marks);
+    }
+
+    Effect marking(Marks how) {
+        return new Effect(operation, null, partitions, inserts, read, isSerializable, remedy, kept, how);
     }
 
     Effect of(KeptRows rows) {
-        return new Effect(operation, replaced, partitions, inserts, read, isSerializable, remedy, rows);
+        return new Effect(operation, replaced, partitions, inserts, read, isSerializable, remedy, rows, marks);
     }
 
     /** Whether {@link #after} must know all commits of its own application. */
@@ -77,7 +90,8 @@ record Effect(
         }
         return named.withReadVersion(read.oldest())
                 .withWhere(Read.both(ifShort(read.where()), ifShort(read.keys())))
-                .withSerializable(isSerializable);
+                .withSerializable(isSerializable)
+                .withByRow(marks == Marks.BY_ROW);
     }
 
     private static @Nullable String ifShort(@Nullable String condition) {

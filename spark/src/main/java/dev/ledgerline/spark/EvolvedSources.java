@@ -3,7 +3,7 @@ package dev.ledgerline.spark;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
+import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.write.RowLevelOperation.Command;
@@ -24,8 +24,8 @@ final class EvolvedSources extends Rule<LogicalPlan> {
 
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
-        if (plan instanceof ReplaceData write
-                && write.resolved()
+        if (plan instanceof RowLevelWrite write
+                && plan.resolved()
                 && write.operation() instanceof Rewrite rewrite
                 && rewrite.command() == Command.MERGE
                 && write.originalTable() instanceof DataSourceV2Relation target) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.client.DataFile;
 import java.io.Serializable;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ record FilePart(
         long size,
         long modificationTime,
         Map<String, @Nullable String> partitionValues,
+        @Nullable DeletionVector vector,
         long start,
         long length)
         implements Serializable {
@@ -43,6 +45,7 @@ record FilePart(
                 file.size(),
                 file.modificationTime(),
                 new HashMap<>(file.partitionValues()),
+                file.deletionVector(),
                 start,
                 length);
     }
@@ -52,6 +55,6 @@ record FilePart(
     }
 
     DataFile file() {
-        return new DataFile(path, size, modificationTime, partitionValues, null, true, root);
+        return new DataFile(path, size, modificationTime, partitionValues, null, true, root, Map.of(), vector);
     }
 }

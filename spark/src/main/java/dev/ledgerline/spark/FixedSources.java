@@ -25,6 +25,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
 import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
+import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
 import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
@@ -86,6 +87,14 @@ final class FixedSources {
         if (plan instanceof ReplaceData write && rewrite.equals(write.operation())) {
             return command == Command.MERGE ? fixSource(write, named) : fixCondition(write, named);
         }
+        if (plan instanceof WriteDelta write && rewrite.equals(write.operation())) {
+            // Spark runs each part once, but a source's keys are read beforehand.
+            boolean hasKeys = command == Command.MERGE && !RunningStatement.changesUnmatchedRows(write);
+            return hasKeys && !Repeatable.isPlan(sourceIn(write.query()))
+                    ? (LogicalPlan) write.withNewQuery(
+                            withKeptSource(write.query(), new Part(NamedExpression.newExprId(), 0), named))
+                    : write;
+        }
         return plan.mapChildren(child -> fixWithin(child, rewrite, visibleIn(plan, named)));
     }
 
@@ -103,16 +112,11 @@ final class FixedSources {
         }
         Exists choice = (Exists) write.groupFilterCondition().get();
         LogicalPlan copy = choice.plan().children().head();
-        Join join = (Join) write.query().find(Join.class::isInstance).get();
-        LogicalPlan source = join.right().children().head();
-        if (Repeatable.isPlan(source) && Repeatable.isPlan(copy)) {
+        if (Repeatable.isPlan(sourceIn(write.query())) && Repeatable.isPlan(copy)) {
             return write;
         }
         Part whole = new Part(choice.exprId(), 0);
-        LogicalPlan right = withChild(join.right(), rowsOf(source, whole, named));
-        LogicalPlan fixedJoin = join.withNewChildren(Trees.seq(List.of(join.left(), right)));
-        LogicalPlan query =
-                write.query().transformUp(Trees.each(Join.class, other -> other.equals(join) ? fixedJoin : other));
+        LogicalPlan query = withKeptSource(write.query(), whole, named);
         Expression fixedChoice = choice.withNewPlan(withChild(choice.plan(), rowsOf(copy, whole, named)));
         return new ReplaceData(
                 write.table(),
@@ -122,6 +126,20 @@ final class FixedSources {
                 write.projections(),
                 Option.apply(fixedChoice),
                 write.write());
+    }
+
+    private static LogicalPlan sourceIn(LogicalPlan merge) {
+        return ((Join) merge.find(Join.class::isInstance).get())
+                .right()
+                .children()
+                .head();
+    }
+
+    private LogicalPlan withKeptSource(LogicalPlan merge, Part whole, List<CTERelationDef> named) {
+        Join join = (Join) merge.find(Join.class::isInstance).get();
+        LogicalPlan right = withChild(join.right(), rowsOf(sourceIn(merge), whole, named));
+        LogicalPlan fixedJoin = join.withNewChildren(Trees.seq(List.of(join.left(), right)));
+        return merge.transformUp(Trees.each(Join.class, other -> other.equals(join) ? fixedJoin : other));
     }
 
     private static LogicalPlan withChild(LogicalPlan parent, LogicalPlan child) {

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps automatic packing from a table while a statement may remove its files. Spark loads a target long before it runs
+ * Keeps packing from a table while a statement may remove its files. Spark loads a target long before it runs
  * the statement, and says nothing if it never does, so a hold belongs to the thread and is watched. Thread-safe.
  */
 final class Holds {
@@ -34,7 +34,7 @@ final class Holds {
     /** Takes a hold unless this thread has one. Returns the oldest version, from the table's on, that packing has not followed. */
     static long take(LedgerlineTable table) {
         TableRef ref = table.ref();
-        if (!table.definition().hasAutomaticUpkeep()) {
+        if (!table.definition().packsInTurns()) {
             return ref.version();
         }
         Hold hold = keep(ref);

@@ -9,10 +9,19 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
-/** A table's columns, and which of them are read from the log rather than from its files. */
-record Layout(StructType schema, List<String> partitionBy, ChangedColumns changed) implements Serializable {
+/**
+ * A table's columns, and which of them are read from the log rather than from its files.
+ *
+ * @param hasVectors whether those may have deletion vectors
+ */
+record Layout(StructType schema, List<String> partitionBy, ChangedColumns changed, boolean hasVectors)
+        implements Serializable {
     static Layout of(TableInfo table) {
-        return new Layout(Schemas.toSpark(table.schema()), table.partitionBy(), ChangedColumns.of(table.definition()));
+        return new Layout(
+                Schemas.toSpark(table.schema()),
+                table.partitionBy(),
+                ChangedColumns.of(table.definition()),
+                table.definition().mayHaveDeletionVectors());
     }
 
     StructType partitionSchema() {

@@ -244,7 +244,9 @@ final class LedgerlineTable
         // Spark loads a target as if to read it when it has added columns, or reaches it through a view.
         markTarget();
         Replanning.install();
-        return () -> new Rewrite(this, info.command());
+        return () -> definition.writesDeletionVectors()
+                ? new Marking(this, info.command())
+                : new Rewrite(this, info.command());
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.apache.spark.sql.execution.datasources.v2.FilePartitionReaderFactory;
 import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetPartitionReaderFactory;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
@@ -25,9 +26,12 @@ import org.apache.spark.util.SerializableConfiguration;
 import scala.Option;
 import scala.collection.immutable.Map$;
 
-/** Spark's own Parquet reader, under {@link FixedSettings}. */
+/** Spark's own Parquet reader, under {@link FixedSettings}. With deletion vectors, each row's position follows its stored columns. */
 final class ParquetReaders extends FilePartitionReaderFactory {
     private static final long serialVersionUID = 1;
+
+    private static final StructField POSITION =
+            DataTypes.createStructField(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME(), DataTypes.LongType, true);
 
     private final ParquetPartitionReaderFactory parquet;
     private final StructType returned;
@@ -40,12 +44,19 @@ final class ParquetReaders extends FilePartitionReaderFactory {
             Filter[] rowGroupFilters) {
         SQLConf settings =
                 FixedSettings.forReading(SparkSession.active().sessionState().conf());
-        this.returned = columns.all();
+        this.returned = columns.layout().hasVectors()
+                ? new StructType(Stream.of(
+                                columns.stored().fields(),
+                                new StructField[] {POSITION},
+                                columns.constant().fields())
+                        .flatMap(Stream::of)
+                        .toArray(StructField[]::new))
+                : columns.all();
         this.parquet = new ParquetPartitionReaderFactory(
                 settings,
                 hadoop,
                 columns.layout().fileSchema(),
-                requested(stored),
+                requested(stored, columns.layout()),
                 columns.constant().asNullable(),
                 rowGroupFilters,
                 Option.empty(),
@@ -53,12 +64,12 @@ final class ParquetReaders extends FilePartitionReaderFactory {
     }
 
     /** Hadoop's settings for reading these columns. */
-    static Broadcast<SerializableConfiguration> settings(SparkSession spark, StructType stored) {
+    static Broadcast<SerializableConfiguration> settings(SparkSession spark, StructType stored, Layout layout) {
         Configuration hadoop = FixedSettings.hadoop(spark);
         hadoop.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
         hadoop.set(
                 ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(),
-                requested(stored).json());
+                requested(stored, layout).json());
         return SerializableConfiguration.broadcast(spark.sparkContext(), hadoop);
     }
 
@@ -66,9 +77,9 @@ final class ParquetReaders extends FilePartitionReaderFactory {
      * All is nullable, so that {@link RequiredValues} sees each null. Spark fills a column of exactly one name with the
      * rows' positions, so that name is asked for in another letter case.
      */
-    private static StructType requested(StructType stored) {
+    private static StructType requested(StructType stored, Layout layout) {
         String reserved = ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME();
-        return new StructType(Stream.of(stored.asNullable().fields())
+        StructType own = new StructType(Stream.of(stored.asNullable().fields())
                 .map(column -> column.name().equals(reserved)
                         ? column.copy(
                                 reserved.toUpperCase(Locale.ROOT),
@@ -77,6 +88,7 @@ final class ParquetReaders extends FilePartitionReaderFactory {
                                 column.metadata())
                         : column)
                 .toArray(StructField[]::new));
+        return layout.hasVectors() ? own.add(POSITION) : own;
     }
 
     @Override

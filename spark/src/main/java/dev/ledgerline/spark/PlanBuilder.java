@@ -134,7 +134,9 @@ final class PlanBuilder
                 return new StreamScan(table, options);
             }
             ReadColumns columns = new ReadColumns(table.layout(), required);
-            scan = rewrite != null ? rewrite.scanOf(plan(), columns) : new PlanScan(plan(), columns, pushed());
+            scan = rewrite != null
+                    ? rewrite.scanOf(plan(), columns, pushed())
+                    : new PlanScan(plan(), columns, pushed());
         }
         Provenance.watch(scan.files(), scan.columnsUsed());
         return scan;

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
-/** The columns that a scan returns: first those in the files, then those that are constant for each file. */
+/** The columns that a scan returns: first those in the files, then any position, then those that are constant for each file. */
 record ReadColumns(Layout layout, StructType required) implements Serializable {
 
     StructType stored() {
@@ -16,14 +16,26 @@ record ReadColumns(Layout layout, StructType required) implements Serializable {
                 Stream.of(required.fieldNames()).filter(data::contains).toList());
     }
 
-    /** Partition columns and hidden ones. */
+    /** One column or none. */
+    StructType position() {
+        String name = FileColumns.of(layout).position();
+        return Schemas.select(
+                required,
+                Stream.of(required.fieldNames())
+                        .filter(column -> column.equals(name))
+                        .toList());
+    }
+
+    /** Partition columns and the other hidden ones. */
     StructType constant() {
-        return Schemas.without(required, List.of(layout.dataSchema().fieldNames()));
+        return Schemas.without(
+                Schemas.without(required, List.of(layout.dataSchema().fieldNames())),
+                List.of(position().fieldNames()));
     }
 
     StructType all() {
-        return new StructType(
-                Stream.concat(Stream.of(stored().fields()), Stream.of(constant().fields()))
-                        .toArray(StructField[]::new));
+        return new StructType(Stream.of(stored(), position(), constant())
+                .flatMap(some -> Stream.of(some.fields()))
+                .toArray(StructField[]::new));
     }
 }

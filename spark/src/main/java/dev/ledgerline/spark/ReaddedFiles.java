@@ -67,7 +67,8 @@ final class ReaddedFiles {
             DataFile old = replaced.getOrDefault(add.path(), add);
             return old.size() != add.size()
                     || !old.partitionValues().equals(add.partitionValues())
-                    || !Objects.equals(old.root(), add.root());
+                    || !Objects.equals(old.root(), add.root())
+                    || !Objects.equals(old.deletionVector(), add.deletionVector());
         });
     }
 }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
+import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.NamedReference;
@@ -25,7 +26,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
 /** MERGE, UPDATE or DELETE, done by writing anew the files that hold a matching row. */
-final class Rewrite implements RowLevelOperation {
+class Rewrite implements RowLevelOperation {
     /** Spark adds columns of these names to a rewrite's rows, and takes a table's own for them. */
     private static final Set<String> SPARKS_COLUMNS =
             Set.of("__row_operation", "__row_id", "__row_from_source", "__row_from_target");
@@ -78,7 +79,7 @@ final class Rewrite implements RowLevelOperation {
     }
 
     private void fixSources(QueryExecution statement) {
-        for (ReplaceData write : Trees.nodes(statement.normalized(), ReplaceData.class)) {
+        for (RowLevelWrite write : Trees.nodes(statement.normalized(), RowLevelWrite.class)) {
             if (equals(write.operation())) {
                 long version = TargetVersion.choose(table.ref(), Holds.take(table));
                 FixedSources fixed = new FixedSources(statement.sparkSession(), command);
@@ -92,7 +93,9 @@ final class Rewrite implements RowLevelOperation {
                     plan = TargetVersion.retarget(plan, new RowLevelOperationTable(table, this));
                 }
                 fixedPlan.set(moves || fixed.keepsRows() ? plan : null);
-                narrows = fixed.copiesAgree() && !write.groupFilterCondition().exists(this::testsPaddedColumn);
+                narrows = fixed.copiesAgree()
+                        && write instanceof ReplaceData whole
+                        && !whole.groupFilterCondition().exists(this::testsPaddedColumn);
                 sources = fixed;
             }
         }
@@ -100,10 +103,12 @@ final class Rewrite implements RowLevelOperation {
 
     /** Spark chooses no files for a MERGE with WHEN NOT MATCHED BY SOURCE, which needs them all. */
     private @Nullable String keysOf(QueryExecution statement, LogicalPlan fixed, LedgerlineTable target) {
-        for (ReplaceData write : Trees.nodes(fixed, ReplaceData.class)) {
+        for (RowLevelWrite write : Trees.nodes(fixed, RowLevelWrite.class)) {
             if (command == Command.MERGE
                     && equals(write.operation())
-                    && write.groupFilterCondition().isDefined()) {
+                    && (write instanceof ReplaceData whole
+                            ? whole.groupFilterCondition().isDefined()
+                            : !RunningStatement.changesUnmatchedRows(write))) {
                 Join join = (Join) write.query().find(Join.class::isInstance).get();
                 return MergeKeys.condition(
                         statement.sparkSession(), target, join.left(), join.right(), write.condition());
@@ -125,7 +130,12 @@ final class Rewrite implements RowLevelOperation {
         return plan;
     }
 
-    PlanScan scanOf(FileSelection files, ReadColumns columns) {
+    final LedgerlineTable table() {
+        return table;
+    }
+
+    /** @param pushed is of no use to a scan that must return every row of its files */
+    PlanScan scanOf(FileSelection files, ReadColumns columns, Pushed pushed) {
         PlanScan whole = new WholeFiles(
                 files, columns, narrows && fixedPlan.get() == null ? groupColumn : new NamedReference[0]);
         scan = whole;
@@ -140,16 +150,20 @@ final class Rewrite implements RowLevelOperation {
     /** Asked at the commit, when Spark has narrowed the scan. */
     private Effect effect(Transaction transaction) {
         PlanScan read = scan;
+        releaseSources(read != null);
+        return transaction.rewrite(
+                command.name().toLowerCase(Locale.ROOT), read == null ? withoutScan() : read.files());
+    }
+
+    final void releaseSources(boolean hasScanned) {
         FixedSources fixed = sources;
         if (fixed != null) {
             fixed.release();
         }
-        if (fixedPlan.get() != null || (read != null && fixed == null)) {
+        if (fixedPlan.get() != null || (hasScanned && fixed == null)) {
             throw LedgerlineException.badRequest("Spark ran this statement without the optimizer rule "
                     + Replanning.class.getName() + ", so its source may have varied. Nothing was committed.");
         }
-        return transaction.rewrite(
-                command.name().toLowerCase(Locale.ROOT), read == null ? withoutScan() : read.files());
     }
 
     /** Spark plans no scan if it sees that no row would come out. What a DELETE puts out are the rows that stay. */

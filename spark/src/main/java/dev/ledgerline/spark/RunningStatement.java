@@ -15,11 +15,12 @@ import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.In;
 import org.apache.spark.sql.catalyst.expressions.InSubquery;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Not;
 import org.apache.spark.sql.catalyst.plans.logical.AlterTableCommand;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
-import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
+import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -80,8 +81,26 @@ final class RunningStatement {
     static boolean onlyUpdatesAndInserts() {
         return insertsUnmatchedRows()
                 && Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
-                        .allMatch(merge -> merge.matchedInstructions().forall(MergeRows.Keep.class::isInstance)
+                        .allMatch(merge -> merge.matchedInstructions().forall(RunningStatement::keepsItsRow)
                                 && merge.notMatchedBySourceInstructions().forall(RunningStatement::isCopy));
+    }
+
+    private static boolean keepsItsRow(MergeRows.Instruction clause) {
+        return clause instanceof MergeRows.Keep keep && !(keep.context() instanceof MergeRows.Delete$);
+    }
+
+    /** Whether it is a MERGE with WHEN NOT MATCHED BY SOURCE. */
+    static boolean changesUnmatchedRows(RowLevelWrite write) {
+        return Trees.nodes(write.query(), MergeRows.class).stream()
+                .anyMatch(merge -> !merge.notMatchedBySourceInstructions().forall(RunningStatement::isCopy));
+    }
+
+    /** Whether it is a MERGE in which a row that stays as it is can keep another from being inserted. */
+    static boolean mayRelyOnUnchangedRows() {
+        return Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
+                .anyMatch(merge -> merge.notMatchedInstructions().nonEmpty()
+                        && !merge.matchedInstructions()
+                                .exists(clause -> clause.condition().equals(Literal.TrueLiteral())));
     }
 
     /** Spark lists its copying of untouched rows as a clause. */
@@ -90,12 +109,11 @@ final class RunningStatement {
     }
 
     /**
-     * Whether it is a rewrite that changes only rows which equal a row of its source or subquery in some column. Spark
-     * leaves a MERGE with WHEN NOT MATCHED BY SOURCE no condition.
+     * Whether it is a rewrite that changes only rows which equal a row of its source or subquery in some column.
      */
     static boolean touchesOnlyEqualKeys() {
-        return Trees.nodes(find().orElseThrow().normalized(), ReplaceData.class).stream()
-                .anyMatch(write -> requiresEqualKeys(write.condition()));
+        return Trees.nodes(find().orElseThrow().normalized(), RowLevelWrite.class).stream()
+                .anyMatch(write -> requiresEqualKeys(write.condition()) && !changesUnmatchedRows(write));
     }
 
     private static boolean requiresEqualKeys(Expression condition) {
@@ -110,7 +128,7 @@ final class RunningStatement {
     /** The columns that the condition of a rewrite tests by NOT IN with a list. */
     static Set<String> columnsWithValuesToKeep() {
         Set<String> columns = new HashSet<>();
-        for (ReplaceData write : find().map(statement -> Trees.nodes(statement.normalized(), ReplaceData.class))
+        for (RowLevelWrite write : find().map(statement -> Trees.nodes(statement.normalized(), RowLevelWrite.class))
                 .orElse(List.of())) {
             write.condition().foreach(test -> {
                 if (test instanceof Not not && not.child() instanceof In list) {

@@ -1,6 +1,8 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.parquet.ChangedColumns;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -21,12 +23,14 @@ import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * On an executor, hands a task's files, one after another, to Spark's own Parquet reader.
  *
  * @param unfiltered skips no row groups, for files whose footers may be wrong
  * @param stored the columns that are read from the files, under their physical names
+ * @param live null if the table had no deletion vectors when it was loaded
  */
 record SliceReaders(
         PartitionReaderFactory parquet,
@@ -37,7 +41,8 @@ record SliceReaders(
         FileColumns hidden,
         PartitionFilter partitions,
         Broadcast<SerializableConfiguration> hadoop,
-        @Nullable UnknownColumns unknown)
+        @Nullable UnknownColumns unknown,
+        @Nullable LiveRows live)
         implements PartitionReaderFactory {
 
     static SliceReaders of(ReadColumns columns, Pushed pushed, boolean forRewrite) {
@@ -45,7 +50,7 @@ record SliceReaders(
         SparkSession spark = SparkSession.active();
         Layout layout = columns.layout();
         StructType stored = Schemas.physical(columns.stored(), layout.schema());
-        Broadcast<SerializableConfiguration> hadoop = ParquetReaders.settings(spark, stored);
+        Broadcast<SerializableConfiguration> hadoop = ParquetReaders.settings(spark, stored, layout);
         PartitionReaderFactory filtered = new ParquetReaders(hadoop, columns, stored, rowGroupFilters);
         PartitionReaderFactory unfiltered =
                 rowGroupFilters.length == 0 ? filtered : new ParquetReaders(hadoop, columns, stored, new Filter[0]);
@@ -60,7 +65,8 @@ record SliceReaders(
                 FileColumns.of(layout),
                 pushed.partitions(),
                 hadoop,
-                unknown);
+                unknown,
+                layout.hasVectors() ? LiveRows.of(columns) : null);
     }
 
     @Override
@@ -70,16 +76,22 @@ record SliceReaders(
 
     @Override
     public PartitionReader<InternalRow> createReader(InputPartition slice) {
-        return read((TaskInput) slice, PartitionReaderFactory::createReader);
+        return read((TaskInput) slice, PartitionReaderFactory::createReader, LiveRows::inRows);
     }
 
     @Override
     public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition slice) {
-        return read((TaskInput) slice, PartitionReaderFactory::createColumnarReader);
+        return read((TaskInput) slice, PartitionReaderFactory::createColumnarReader, LiveRows::inBatches);
+    }
+
+    private interface Skipping<T> {
+        PartitionReader<T> apply(LiveRows live, PartitionReader<T> all, RoaringBitmap deleted);
     }
 
     private <T> PartitionReader<T> read(
-            TaskInput input, BiFunction<PartitionReaderFactory, FilePartition, PartitionReader<T>> open) {
+            TaskInput input,
+            BiFunction<PartitionReaderFactory, FilePartition, PartitionReader<T>> open,
+            Skipping<T> skipping) {
         String folder = input.table().location();
         FooterCheck footers =
                 new FooterCheck(folder, stored, changed, hadoop.value().value());
@@ -91,9 +103,15 @@ record SliceReaders(
                     if (unknown != null) {
                         unknown.requireNoneIn(part.file().location(folder));
                     }
-                    return open.apply(
+                    if (live == null && part.vector() != null) {
+                        throw LedgerlineException.conflict(
+                                "The table has gained deletion vectors since this query began. Start it again.",
+                                input.table().version());
+                    }
+                    PartitionReader<T> all = open.apply(
                             footers.requireReadable(part) ? parquet : unfiltered,
                             new FilePartition(0, new PartitionedFile[] {partitioned(part, folder)}));
+                    return live == null ? all : skipping.apply(live, all, DeletedRows.of(part.vector()));
                 });
     }
 

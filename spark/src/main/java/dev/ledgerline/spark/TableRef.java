@@ -21,7 +21,7 @@ record TableRef(
 
     /** Its calls fail once this very table has been dropped. */
     TableClient client() {
-        return cluster.client().table(name).withId(id);
+        return cluster.client().table(name).withId(id).withDeletionVectors();
     }
 
     /** The same for all its versions. A copy of a table keeps its id, but lies elsewhere. */

@@ -180,7 +180,7 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
     @Override
     public PartitionReaderFactory createReaderFactory() {
         if (readers == null) {
-            readers = WholeRows.of(layout);
+            readers = WholeRows.of(layout, false);
         }
         return readers;
     }

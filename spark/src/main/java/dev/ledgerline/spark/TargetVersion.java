@@ -1,7 +1,7 @@
 package dev.ledgerline.spark;
 
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
+import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
@@ -34,7 +34,7 @@ final class TargetVersion {
 
     /** A commit's label tells nothing, since its writer chooses it. */
     private static boolean hasAppends(long since, TableRef until) {
-        return !Changes.since(since, until, commit -> commit.removed() == 0)
+        return !Changes.since(since, until, commit -> !commit.endsRows())
                 .stretches()
                 .isEmpty();
     }
@@ -42,8 +42,9 @@ final class TargetVersion {
     /** The statement with {@code target} wherever it has the table that the same operation rewrites. */
     static LogicalPlan retarget(LogicalPlan statement, RowLevelOperationTable target) {
         return statement.transformUp(Trees.each(LogicalPlan.class, step -> {
-            if (step instanceof ReplaceData write && target.operation().equals(write.operation())) {
-                return write.withNewTable(TargetCopies.over(target, (DataSourceV2Relation) write.table()));
+            if (step instanceof RowLevelWrite write && target.operation().equals(write.operation())) {
+                return (LogicalPlan)
+                        write.withNewTable(TargetCopies.over(target, (DataSourceV2Relation) write.table()));
             }
             return step instanceof DataSourceV2Relation scan && TargetCopies.isTarget(scan, target.operation())
                     ? TargetCopies.over(target, scan)

@@ -119,6 +119,15 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
                 read);
     }
 
+    /** The same by deletion vectors. Others may delete any other row meanwhile, unless the outcome could depend on it. */
+    Effect mark(String operation, @Nullable FileSelection files) {
+        boolean readsOtherRows = read().isPresent()
+                || isolation.readVersion() != null
+                || earlierRows(table.ref()).mayExist()
+                || RunningStatement.mayRelyOnUnchangedRows();
+        return rewrite(operation, files).marking(readsOtherRows ? Effect.Marks.BY_FILE : Effect.Marks.BY_ROW);
+    }
+
     private void requireUnreached(FileSelection files, long since) {
         TableRef target = files.table();
         if (!Changes.since(since, target, commit -> true).isEmpty()

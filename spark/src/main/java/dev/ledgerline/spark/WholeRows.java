@@ -20,14 +20,14 @@ import org.apache.spark.sql.vectorized.ColumnarBatch;
  */
 record WholeRows(PartitionReaderFactory stored, StructType columns, List<Integer> positions)
         implements PartitionReaderFactory {
-    static WholeRows of(Layout layout) {
+    static WholeRows of(Layout layout, boolean forRewrite) {
         StructType columns = layout.schema();
         for (MetadataColumn hidden : FileColumns.of(layout).all()) {
             columns = columns.add(hidden.name(), hidden.dataType());
         }
         ReadColumns read = new ReadColumns(layout, columns);
         return new WholeRows(
-                SliceReaders.of(read, Pushed.NOTHING, false),
+                SliceReaders.of(read, Pushed.NOTHING, forRewrite),
                 columns,
                 Stream.of(columns.fieldNames()).map(read.all()::fieldIndex).toList());
     }

@@ -1,5 +1,7 @@
 package dev.ledgerline.trino;
 
+import dev.ledgerline.core.run.DeletedRows;
+import org.roaringbitmap.RoaringBitmap;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.parquet.ChangedColumns;
@@ -80,10 +82,10 @@ final class FileReaders {
                 bounded.put(leaf.getDescriptor(), domain);
             }
         }
-        ParquetReader reader = new ParquetReader(
+        RoaringBitmap deleted = DeletedRows.of(file.piece().file().deletionVector());
+ParquetReader reader = new ParquetReader(
                 Optional.ofNullable(file.metadata().getFileMetaData().getCreatedBy()),
-                read,
-                false,
+                read, !deleted.isEmpty(),
                 rowGroups(file, read, bounded),
                 file,
                 DateTimeZone.UTC,
@@ -93,7 +95,7 @@ final class FileReaders {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
-        return new FileRows(file, reader, outputs);
+        return new FileRows(file, reader, outputs, deleted);
     }
 
     private static List<RowGroupInfo> rowGroups(OpenFile file, List<Column> read, Map<ColumnDescriptor, Domain> bounded)

@@ -1,5 +1,7 @@
 package dev.ledgerline.trino;
 
+import io.trino.spi.type.BigintType;
+import org.roaringbitmap.RoaringBitmap;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
@@ -17,14 +19,20 @@ import org.jspecify.annotations.Nullable;
  * The rows of one piece of a file.
  *
  * @param outputs for each column of the scan, makes its values from a page of the reader's
+ * @param deleted if there are any, the reader's last column has each row's position in the file
  */
-record FileRows(OpenFile file, ParquetReader reader, List<Function<SourcePage, Block>> outputs)
+record FileRows(OpenFile file, ParquetReader reader, List<Function<SourcePage, Block>> outputs, RoaringBitmap deleted)
         implements AutoCloseable {
     /** Null after the last. */
     @Nullable
     SourcePage nextPage() {
         SourcePage stored = Failures.reading(file.location(), reader::nextPage);
-        return stored == null ? null : new LazyPage(stored);
+        if (stored != null && !deleted.isEmpty()) {
+Block positions = stored.getBlock(stored.getChannelCount() - 1);
+int[] live = IntStream.range(0, stored.getPositionCount()).filter(row -> !deleted.contains(Math.toIntExact(BigintType.BIGINT.getLong(positions, row)))).toArray();
+return new LazyPage(stored, live.length < stored.getPositionCount() ? live : null);
+}
+return stored == null ? null : new LazyPage(stored, null);
     }
 
     @Override
@@ -41,14 +49,13 @@ record FileRows(OpenFile file, ParquetReader reader, List<Function<SourcePage, B
         private final SourcePage stored;
         private final @Nullable Block[] blocks = new Block[outputs.size()];
 
-        LazyPage(SourcePage stored) {
-            this.stored = stored;
-        }
+        /** The positions that are left, if some are deleted. The reader's own page is then never narrowed. */
+private int @Nullable [] live;
+
+LazyPage(SourcePage stored, int @Nullable [] live) { this.stored = stored; this.live = live; }
 
         @Override
-        public int getPositionCount() {
-            return stored.getPositionCount();
-        }
+        public int getPositionCount() { return live == null ? stored.getPositionCount() : live.length; }
 
         @Override
         public int getChannelCount() {
@@ -61,7 +68,8 @@ record FileRows(OpenFile file, ParquetReader reader, List<Function<SourcePage, B
             if (block == null) {
                 block = Failures.reading(
                         file.location(), () -> outputs.get(channel).apply(stored));
-                blocks[channel] = block;
+                block = live == null ? block : block.getPositions(live, 0, live.length);
+blocks[channel] = block;
             }
             return block;
         }
@@ -73,7 +81,8 @@ record FileRows(OpenFile file, ParquetReader reader, List<Function<SourcePage, B
 
         @Override
         public void selectPositions(int[] positions, int offset, int size) {
-            stored.selectPositions(positions, offset, size);
+            int[] before = live;
+if (before == null) { stored.selectPositions(positions, offset, size); } else { live = Arrays.stream(positions, offset, offset + size).map(position -> before[position]).toArray(); }
             Arrays.fill(blocks, null);
         }
 

@@ -66,7 +66,7 @@ public record TableScan(
     }
 
     TableClient tableAt(LedgerlineClient client) {
-        return client.table(name).withId(id);
+        return client.table(name).withId(id).withDeletionVectors();
     }
 
     PlanRequest request() {

@@ -155,6 +155,11 @@ public record TableDefinition(
         return UpkeepSettings.AUTOMATIC.equals(properties.get(UpkeepSettings.UPKEEP));
     }
 
+    /** Whether packing waits for the writers that are under way, who for that hold the table before they plan. */
+    public boolean packsInTurns() {
+        return hasAutomaticUpkeep() || writesDeletionVectors();
+    }
+
     /** Whether writers may mark rows as deleted instead of rewriting their files. */
     public boolean writesDeletionVectors() {
         return Boolean.parseBoolean(properties.get(TableProperties.DELETION_VECTORS));

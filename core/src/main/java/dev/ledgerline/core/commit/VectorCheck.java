@@ -21,6 +21,7 @@ import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.snapshot.Rows;
+import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -94,7 +95,7 @@ final class VectorCheck {
                         : resolution.removes().liveRowsIn(state.files()),
                 asRead.stream().mapToLong(MaskedRun::liveRows).sum());
         if (!now.equals(basis)) {
-            String unknown = firstWithVector(state.files().openOnly(now.removed, storage));
+            String unknown = firstWithVector(now.removed, state.files());
             verdict = unknown == null
                     ? compare(asRead, state.files().openOnly(now.replaced, storage), state.slot())
                     : refusal("The file " + unknown
@@ -115,16 +116,15 @@ final class VectorCheck {
         return runsWithVectors;
     }
 
-    private static @Nullable String firstWithVector(List<MaskedRun> files) {
-        for (MaskedRun some : files) {
-            for (KeyMerge entries = new KeyMerge(List.of(some), 0);
-                    StoredVectors.mayBeIn(some.run()) && entries.advance(); ) {
-                if (RowBatch.hasVector(entries.cursor().flags())) {
-                    return entries.cursor().path();
-                }
-            }
-        }
-        return null;
+    private @Nullable String firstWithVector(List<Rows> files, Snapshot among) {
+        return files.stream()
+                .flatMap(some -> Stream.ofNullable(StoredVectors.firstPath(
+                        storage.runs()
+                                .open(Objects.requireNonNull(among.find(some.run()))
+                                        .ref()),
+                        some.rows())))
+                .findFirst()
+                .orElse(null);
     }
 
     private Verdict refusal(String reason) {
@@ -230,7 +230,7 @@ final class VectorCheck {
             }
             RoaringBitmap own = deletedIn(add);
             RoaringBitmap known = deletedIn(read == null ? live : read);
-            if (!isSameFile || !own.contains(known)) {
+            if (!isSameFile || own.isEmpty() || !own.contains(known)) {
                 return "would bring back rows that its deletion vector has deleted";
             } else if (read == null) {
                 return null;

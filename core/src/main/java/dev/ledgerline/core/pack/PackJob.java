@@ -17,13 +17,15 @@ public final class PackJob {
      *
      * @param partition its partition values as JSON
      * @param external whether it lies under the table's imported root
+     * @param deletionVector as JSON
      */
     public record SmallFile(
             @Tag("p") String path,
             @Tag("s") long size,
             @Tag("t") long modificationTime,
             @Tag("v") String partition,
-            @Tag("x") boolean external) {}
+            @Tag("x") boolean external,
+            @Tag("d") @Nullable String deletionVector) {}
 
     /**
      * What one commit is to replace.

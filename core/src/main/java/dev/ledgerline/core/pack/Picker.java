@@ -1,7 +1,10 @@
 package dev.ledgerline.core.pack;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Storage;
 import java.util.ArrayList;
@@ -111,6 +114,7 @@ final class Picker {
         List<PackJob.SmallFile> files = new ArrayList<>();
         PartitionTexts texts = new PartitionTexts();
         long bytes = 0;
+        StoredVectors vectors = new StoredVectors();
         long characters = 0;
         for (LiveRun run : count.state().files().runs()) {
             Tiers here = count.tallies()
@@ -122,15 +126,22 @@ final class Picker {
             }
             RoaringBitmap rows = RoaringBitmap.bitmapOfRange(here.firstRow(), here.lastRow() + 1L);
             run.dead().mask(storage).removeFrom(rows);
-            for (EntryCursor file = storage.runs().open(run.ref()).entries(rows); file.advance(); ) {
+            Run opened = storage.runs().open(run.ref());
+            for (EntryCursor file = opened.entries(rows); file.advance(); ) {
                 int tier = policy.tierOf(file.size());
                 if (policy.settings().isSmall(file.size())
                         && tier >= firstTier
                         && texts.of(file).equals(partition)
                         && isFree.test(file.path())) {
                     boolean isExternal = (file.flags() & RowBatch.EXTERNAL) != 0;
+                    DeletionVector vector = vectors.read(opened, file.row(), file.flags());
                     files.add(new PackJob.SmallFile(
-                            file.path(), file.size(), file.modificationTime(), partition, isExternal));
+                            file.path(),
+                            file.size(),
+                            file.modificationTime(),
+                            partition,
+                            isExternal,
+                            vector == null ? null : vector.toJson()));
                     sum.add(tier, file.size(), file.row(), 1);
                     bytes += file.size();
                     characters += charactersOf(files.get(files.size() - 1));
@@ -144,7 +155,9 @@ final class Picker {
     }
 
     private static long charactersOf(PackJob.SmallFile file) {
-        return (long) file.path().length() + file.partition().length();
+        return (long) file.path().length()
+                + file.partition().length()
+                + Objects.toString(file.deletionVector(), "").length();
     }
 
     private static long bytesOf(List<PackJob.SmallFile> files) {

@@ -22,6 +22,18 @@ public final class StoredVectors {
         return (run.hasManifest() ? run.manifest() : run.part(0).footer).sectionOf(StreamId.VECTORS) >= 0;
     }
 
+    /** That of the first of these rows that has a vector. */
+    public static @Nullable String firstPath(Run run, RoaringBitmap rows) {
+        if (mayBeIn(run)) {
+            for (EntryCursor entry = run.entries(rows); entry.advance(); ) {
+                if (RowBatch.hasVector(entry.flags())) {
+                    return entry.path();
+                }
+            }
+        }
+        return null;
+    }
+
     /** Gives a row a vector. Its entry needs {@link RowBatch#HAS_VECTOR} too. */
     public static void set(RowBatch rows, int row, DeletionVector vector) {
         rows.bytes(StreamId.VECTORS).set(row, vector.bytes());

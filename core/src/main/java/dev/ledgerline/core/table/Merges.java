@@ -81,7 +81,7 @@ public final class Merges {
         if (earlier != null) {
             state.pin(hold).ifPresent(left -> release(state, hold));
             return get(earlier.toString());
-        } else if (!state.definition().hasAutomaticUpkeep()) {
+        } else if (!state.definition().packsInTurns()) {
             return openAt(state, request, key, attempt);
         }
         // Packing yields to an open merge, and must not come between its plan and its opening either.

@@ -1,5 +1,6 @@
 package dev.ledgerline.delta.exporter;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -8,6 +9,7 @@ import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.ValueCodec;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import java.util.List;
@@ -34,6 +36,13 @@ final class CheckpointRows {
                 optional int64 modificationTime;
                 optional boolean dataChange;
                 optional binary stats (STRING);
+                optional group deletionVector {
+                  optional binary storageType (STRING);
+                  optional binary pathOrInlineDv (STRING);
+                  optional int32 offset;
+                  optional int32 sizeInBytes;
+                  optional int64 cardinality;
+                }
               }
               optional group remove {
                 optional binary path (STRING);
@@ -129,6 +138,14 @@ final class CheckpointRows {
                 stats.truncate(stats.size() - 1);
                 stats.raw(",\"tightBounds\":false}");
                 add.append("stats", Binary.fromReusedByteArray(stats.array(), 0, stats.size()));
+            }
+            DeletionVector vector = StoredVectors.in(files, row);
+            if (vector != null) {
+                add.addGroup("deletionVector")
+                        .append("storageType", vector.storageType())
+                        .append("pathOrInlineDv", vector.pathOrInlineDv())
+                        .append("sizeInBytes", vector.sizeInBytes())
+                        .append("cardinality", vector.cardinality());
             }
             part.accept(action);
         }

@@ -21,11 +21,13 @@ final class DeltaSchema {
     private final TableDefinition table;
     private final boolean mapped;
     private final boolean barsDeltaRsWrites;
+    private final boolean hasVectors;
     private final List<Field> columns;
 
     /** @param files has inspected all of them */
     DeltaSchema(TableDefinition table, ReaderCheck files) {
         this.table = table;
+        hasVectors = files.hasVectors();
         barsDeltaRsWrites = files.respelledPath() != null;
         // Under column mapping no reader may take values from paths.
         mapped = files.misleadingPath() != null
@@ -66,6 +68,9 @@ final class DeltaSchema {
         }
         if (columns.stream().anyMatch(column -> holdsLocalTimestamps(column.type()))) {
             features.add("timestampNtz");
+        }
+        if (hasVectors) {
+            features.add("deletionVectors");
         }
         if (features.isEmpty() && !barsDeltaRsWrites) {
             return Map.of("minReaderVersion", 1, "minWriterVersion", 2);

@@ -58,6 +58,7 @@ final class ReaderCheck {
     private final List<ValueCodec> codecs;
     private final AtomicReference<@Nullable String> misleadingPath = new AtomicReference<>();
     private final AtomicReference<@Nullable String> respelledPath = new AtomicReference<>();
+    private volatile boolean hasVectors;
 
     ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target, MemoryBudget memory) {
         int96 = new Int96Pages(memory, Use.MAINTENANCE);
@@ -120,7 +121,11 @@ final class ReaderCheck {
                                     found, table, footer, pages, files.sizes().get(row)),
                     files,
                     row);
-            if (!bounds.areTight()) {
+            boolean hasVector = RowBatch.hasVector((int) files.flags().get(row));
+            if (hasVector) {
+                hasVectors = true;
+            }
+            if (hasVector || !bounds.areTight()) {
                 loose.accept(row);
             }
             if (LogPaths.isRespelledByDeltaRs(LogPaths.uriOf(target, locationOf(files, row)))) {
@@ -248,5 +253,9 @@ final class ReaderCheck {
 
     private Store folderOf(RowBatch files, int row) {
         return (files.flags().get(row) & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder;
+    }
+
+    boolean hasVectors() {
+        return hasVectors;
     }
 }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.StoredVectors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.roaringbitmap.BatchIterator;
@@ -34,10 +35,14 @@ public final class LiveFiles {
         RoaringBitmap live = RoaringBitmap.bitmapOfRange(first, end);
         run.dead().removeFrom(live);
         int[] rows = new int[Math.min(batchRows, live.getCardinality())];
-        for (BatchIterator next = live.getBatchIterator(); next.hasNext(); ) {
-            batch.clear();
-            reader.readRows(run.run(), rows, 0, next.nextBatch(rows), batch);
-            action.accept(batch, rows);
+        StoredVectors vectors = new StoredVectors();
+        for (int from = first, to; from < end; from = to) {
+            to = from + vectors.rowsInStep(run.run(), from, end - from);
+            for (BatchIterator next = live.selectRange(from, to).getBatchIterator(); next.hasNext(); ) {
+                batch.clear();
+                reader.readRows(run.run(), rows, 0, next.nextBatch(rows), batch);
+                action.accept(batch, rows);
+            }
         }
     }
 }

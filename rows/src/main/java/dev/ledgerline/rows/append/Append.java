@@ -33,7 +33,7 @@ public final class Append {
 
     public Append(LedgerlineClient client, String table, AppendOptions options) {
         this.client = client;
-        this.table = client.table(table);
+        this.table = client.table(table).withDeletionVectors();
         this.options = options;
     }
 

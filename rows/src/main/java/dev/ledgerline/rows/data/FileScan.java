@@ -1,9 +1,11 @@
 package dev.ledgerline.rows.data;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
@@ -13,15 +15,19 @@ import dev.ledgerline.rows.duck.ValueText;
 import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes the queries that read data files as rows of their table. Columns are found by their physical names and are
  * null in files that lack them. Partition columns always come from the files' entries, since imported files lack those.
+ * The rows in their deletion vectors are left out.
  */
 public final class FileScan {
     /** The column of {@link #numberedRows} that holds a row's file, as an index into the list of files. */
@@ -111,9 +117,23 @@ public final class FileScan {
         for (ParquetGroup group : groups) {
             StringJoiner columns = new StringJoiner(", ");
             wanted.forEach(column -> columns.add(as(value(group, column), column)));
-            selects.add("SELECT %s FROM %s".formatted(columns.add(lastColumn.apply(group)), group.source()));
+            selects.add("SELECT %s FROM %s".formatted(columns.add(lastColumn.apply(group)), liveRows(group)));
         }
         return selects.toString();
+    }
+
+    private String liveRows(ParquetGroup group) {
+        Map<Integer, RoaringBitmap> deleted = new HashMap<>();
+        for (int i = 0; i < group.positions().size(); i++) {
+            DeletionVector vector = files.get(group.positions().get(i)).entry().deletionVector();
+            if (vector != null) {
+                deleted.put(i, DeletedRows.of(vector));
+            }
+        }
+        return group.source()
+                + (deleted.isEmpty()
+                        ? ""
+                        : RowSets.of(engine, deleted).keeping(false, "file_index", "file_row_number"));
     }
 
     /** A column as the files store it, with the table's type and names. */

@@ -35,6 +35,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes rows as Parquet files in scratch space, one partition in each. The files hold their partition columns too, so
@@ -74,7 +75,7 @@ public final class FileWriter {
             return written;
         }
         List<LocalFile> sorted = new StagedRows(engine, table, large, upkeep.targetFileBytes())
-                .write(Set.copyOf(LocalFile.entries(large)));
+                .write(Set.copyOf(LocalFile.entries(large)), file -> new RoaringBitmap());
         LocalFile.paths(large).forEach(Folders::delete);
         return Stream.concat(sorted.stream(), written.stream().filter(file -> !large.contains(file)))
                 .toList();
@@ -97,7 +98,13 @@ public final class FileWriter {
         long readRows = all.groups().stream()
                 .mapToLong(group -> engine.number("SELECT count(*) FROM " + group.source()))
                 .sum();
-        return requireRows(written, readRows - droppedRows);
+        return requireRows(
+                written,
+                readRows
+                        - files.stream()
+                                .mapToLong(file -> file.entry().deletedRows())
+                                .sum()
+                        - droppedRows);
     }
 
     /** Returns the files, unless they hold another number of rows. */

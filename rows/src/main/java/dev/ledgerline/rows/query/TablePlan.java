@@ -14,7 +14,7 @@ import dev.ledgerline.client.TableClient;
 public record TablePlan(String table, TableInfo info, String condition) {
     /** Reaches the table that was described, and no later one of its name. */
     public TableClient in(LedgerlineClient client) {
-        return client.table(table).withId(info.id());
+        return client.table(table).withId(info.id()).withDeletionVectors();
     }
 
     public PlanRequest request() {

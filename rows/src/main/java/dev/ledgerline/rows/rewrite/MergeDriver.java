@@ -168,12 +168,11 @@ final class MergeDriver {
                 : countTasks(PlanRequest.where(where).at(At.version(read.version())));
         // Packing may have moved the files since, and yields only from the opening on.
         MergeRequest request = MergeRequest.of(where, tasks);
-        return table.openMerge(
-                (read.definition().hasAutomaticUpkeep() ? request : request.withReadVersion(read.version()))
-                        .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
-                        .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
-                        .withOperation(operation)
-                        .withAuthor(options.author()));
+        return table.openMerge((read.definition().packsInTurns() ? request : request.withReadVersion(read.version()))
+                .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
+                .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
+                .withOperation(operation)
+                .withAuthor(options.author()));
     }
 
     private RewriteReport complete(
@@ -197,7 +196,10 @@ final class MergeDriver {
             Task.Counts total = addUp(staging, opened.tasks());
             boolean changes = total.matchedRows() + total.insertedRows() > 0;
             return new RewriteReport(
-                    changes ? merge.commit(start) : read.version(),
+                    changes
+                            ? merge.commit(
+                                    start, read.definition().writesDeletionVectors() && total.rowsReliedOn() == 0)
+                            : read.version(),
                     opened.files(),
                     total.rewrittenFiles(),
                     total.matchedRows(),
@@ -269,7 +271,7 @@ final class MergeDriver {
     }
 
     private static Task.Counts addUp(Staging staging, int tasks) {
-        Task.Counts total = new Task.Counts(0, 0, 0, 0);
+        Task.Counts total = new Task.Counts(0, 0, 0, 0, 0);
         for (int task = 0; task < tasks; task++) {
             byte[] note = staging.get(Task.Counts.noteOf(task));
             if (note == null) {

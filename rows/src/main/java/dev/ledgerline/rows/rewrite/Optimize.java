@@ -11,10 +11,11 @@ import dev.ledgerline.command.Counts;
 import dev.ledgerline.core.pack.PackingPolicy;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Packs all of a table's small files. Each batch is a commit of its own, so an interrupted run keeps what it has done. */
+/** Packs all of a table's small files, and those with many deleted rows. Each batch is a commit of its own, so an interrupted run keeps what it has done. */
 public final class Optimize {
     public static final long DEFAULT_TARGET_BYTES = UpkeepSettings.DEFAULT_TARGET_BYTES;
 
@@ -35,7 +36,7 @@ public final class Optimize {
             throw LedgerlineException.badRequest("The target size must be at least one byte.");
         }
         TableInfo read = named.describe();
-        TableClient table = named.withId(read.id());
+        TableClient table = named.withId(read.id()).withDeletionVectors();
         UpkeepSettings upkeep = read.definition().upkeep();
         long fileBytes = Math.min(MOST_TARGET_BYTES, targetBytes == null ? upkeep.targetFileBytes() : targetBytes);
         long binBytes = upkeep.clusterBy().isEmpty()
@@ -47,8 +48,10 @@ public final class Optimize {
                 read.version(),
                 new TableFolder(read.location()),
                 new Packing.Settings(fileBytes, author, Engine::open, Set.of(), false));
+        PlanRequest request = PlanRequest.where(where).at(At.version(read.version()));
         try (Engine engine = Engine.open();
-                Plan plan = table.plan(PlanRequest.where(where).at(At.version(read.version())))) {
+                Plan plan = table.plan(
+                        read.definition().writesDeletionVectors() ? request.withStatsColumns(List.of()) : request)) {
             SmallFiles.forEachBatch(engine, table, plan, read.version(), fileBytes, binBytes, packing::packBatch);
         } catch (LedgerlineException e) {
             throw withProgress(e, packing.report());

@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
@@ -13,6 +14,7 @@ import dev.ledgerline.rows.duck.Engine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,8 @@ public final class PackTask {
         Packing.Settings settings = new Packing.Settings(
                 input.fileBytes(), AUTHOR, PackTask::openEngine, Set.copyOf(input.longMerges()), true);
         TableFolder folder = TableFolder.forUpkeep(info.location(), resources);
-        PackTask task = new PackTask(new Packing(table, info, input.readVersion(), folder, settings));
+        PackTask task =
+                new PackTask(new Packing(table.withDeletionVectors(), info, input.readVersion(), folder, settings));
         task.pack(input.files().stream()
                 .map(file -> new DataFile(
                         file.path(),
@@ -55,7 +58,9 @@ public final class PackTask {
                         SmallFiles.parse(file.partition()),
                         null,
                         true,
-                        file.external() ? info.root() : null))
+                        file.external() ? info.root() : null,
+                        Map.of(),
+                        DeletionVector.parse(file.deletionVector())))
                 .toList());
         return new PackJob.Result(task.contested, task.unfit, task.problem);
     }

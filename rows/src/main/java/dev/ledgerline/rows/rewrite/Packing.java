@@ -29,11 +29,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Packs batches of small files, each in a commit that changes no row. That commit yields to every open merge and hold,
  * so no other writer loses to it. A batch that loses goes on without the files that were taken: in a turn of its own if
- * the table's upkeep is automatic, and otherwise in quicker parts. Not thread-safe.
+ * the table packs in turns, and otherwise in quicker parts. With deletion vectors, the rows that others have taken meanwhile
+ * are marked in the new files, which are then not written again. Not thread-safe.
  */
 final class Packing {
     private static final int PARTS = 4;
@@ -95,7 +97,7 @@ final class Packing {
         pieces.clear();
         contested.clear();
         irreducible.clear();
-        if (read.definition().hasAutomaticUpkeep()) {
+        if (read.definition().packsInTurns()) {
             packInTurn(batch);
         } else {
             pack(free(batch));
@@ -116,6 +118,10 @@ final class Packing {
             List<DataFile> live = taken.without(files);
             if (!isAwaited(live) && draft.tryCommit(free(files))) {
                 return;
+            }
+            if (read.definition().writesDeletionVectors() && draft.stored == null) {
+                // Whatever the merges delete can be marked afterwards, so they need not wait for this.
+                draft.store(withCompany(live));
             }
             try (Turn turn = table.packingTurn()) {
                 // A writer that was let in just before the turn may show only after the first look.
@@ -209,23 +215,32 @@ final class Packing {
         return free;
     }
 
-    /** A file that is alone in its partition would only be copied. */
-    private static List<DataFile> withCompany(List<DataFile> files) {
+    /** A file that is alone in its partition would only be copied, unless that is to drop its deleted rows. */
+    private List<DataFile> withCompany(List<DataFile> files) {
         Map<Object, Long> counts =
                 files.stream().collect(Collectors.groupingBy(DataFile::partitionValues, Collectors.counting()));
         return files.stream()
-                .filter(file -> counts.getOrDefault(file.partitionValues(), 0L) > 1)
+                .filter(file -> counts.getOrDefault(file.partitionValues(), 0L) > 1
+                        || (!settings.mustReduce && file.deletedRows() > 0))
                 .toList();
     }
+
+    /** The entries, if any, that stand for some files less the rows that those have lost. */
+    private record Translation(
+            Map<DataFile, RoaringBitmap> lost, @Nullable List<DataFile> entries) {}
 
     /** Some files' rows on their way into new files. */
     private final class Draft implements AutoCloseable {
 
         private final StagedRows rows;
-        private Set<DataFile> sources = Set.of();
 
-        /** Made of {@link #sources}, and known not to be committed. */
+        /** Known not to be committed. */
         private @Nullable NewFiles stored;
+
+        /** The files that those were made of, each with the rows that it had lost by then. */
+        private Map<DataFile, RoaringBitmap> leftOut = Map.of();
+
+        private Translation translation = new Translation(Map.of(), null);
 
         private List<DataFile> committed = List.of();
 
@@ -241,33 +256,63 @@ final class Packing {
             if (files.isEmpty()) {
                 return true;
             }
-            if (stored == null || !sources.equals(new HashSet<>(files))) {
-                close();
-                sources = new HashSet<>(files);
-                List<LocalFile> written = rows.write(sources);
-                if (settings.mustReduce && written.size() >= files.size()) {
-                    files.forEach(file -> irreducible.add(file.path()));
-                    return true;
-                } else if (unused(files).size() < files.size()) {
-                    LocalFile.paths(written).forEach(Folders::delete);
-                    return false;
-                }
-                stored = new NewFiles(folder, read.id(), written);
+            if (entriesFor(files) == null && !store(files)) {
+                files.forEach(file -> irreducible.add(file.path()));
+                return true;
             }
-            return commitUnlessUsed(files);
+            return stored != null && commitUnlessUsed(files);
+        }
+
+        /** Returns false if it would make too many files. Stores none that another writer has made useless meanwhile. */
+        boolean store(List<DataFile> files) {
+            close();
+
+            leftOut = lostRows(files);
+            List<LocalFile> written = rows.write(leftOut.keySet(), taken::deletedFrom);
+            boolean reduces = !settings.mustReduce || written.size() < files.size();
+            if (reduces
+                    && (read.definition().writesDeletionVectors()
+                            || unused(files).size() == files.size())) {
+                stored = new NewFiles(folder, read.id(), written);
+                translation = new Translation(leftOut, stored.entries());
+            } else {
+                LocalFile.paths(written).forEach(Folders::delete);
+            }
+            return reduces;
+        }
+
+        private Map<DataFile, RoaringBitmap> lostRows(List<DataFile> files) {
+            return files.stream().collect(Collectors.toMap(file -> file, taken::deletedFrom));
+        }
+
+        /** The entries by which the stored files hold just the rows that these had at the last look, or null if there are none. */
+        private @Nullable List<DataFile> entriesFor(List<DataFile> files) {
+            Map<DataFile, RoaringBitmap> lost = lostRows(files);
+            if (stored != null && !translation.lost.equals(lost)) {
+                // A restore can bring back rows that were left out.
+                boolean holdsAll = lost.entrySet().stream()
+                        .allMatch(file -> leftOut.containsKey(file.getKey())
+                                && file.getValue().contains(leftOut.get(file.getKey())));
+                translation =
+                        new Translation(lost, holdsAll ? rows.translate(lost.keySet(), taken::deletedFrom) : null);
+            }
+            return stored == null ? null : translation.entries;
         }
 
         /** A commit is refused if any merge has opened since the last look, though few of those plan its files. */
         private boolean commitUnlessUsed(List<DataFile> files) {
             for (int attempt = 1; unused(files).size() == files.size(); attempt++) {
+                List<DataFile> entries = entriesFor(files);
+                if (entries == null) {
+                    return false;
+                }
                 try {
-                    commit(files);
+                    commit(files, entries);
                     return true;
                 } catch (LedgerlineException e) {
                     if (e.code() != ErrorCode.CONFLICT) {
                         throw e;
-                    } else if (read.definition().hasAutomaticUpkeep()
-                            || unused(files).size() < files.size()) {
+                    } else if (read.definition().packsInTurns() || unused(files).size() < files.size()) {
                         return false;
                     } else if (stored == null || attempt == MOST_COMMITS) {
                         throw e;
@@ -277,7 +322,7 @@ final class Packing {
             return false;
         }
 
-        private void commit(List<DataFile> files) {
+        private void commit(List<DataFile> files, List<DataFile> entries) {
             NewFiles packed = Objects.requireNonNull(stored);
             // It depends on no rows but those of the files that it removes.
             CommitOptions options = CommitOptions.NONE
@@ -292,7 +337,7 @@ final class Packing {
             try {
                 version = table.commit(
                         packed.guard(Actions.streamed(actions -> {
-                            packed.entries().forEach(file -> actions.add(file.withDataChange(false)));
+                            entries.forEach(file -> actions.add(file.withDataChange(false)));
                             files.forEach(file -> actions.remove(file.path(), false));
                         })),
                         options);
@@ -304,8 +349,8 @@ final class Packing {
             long originals =
                     files.stream().filter(file -> !pieces.contains(file.path())).count();
             packedFiles += originals;
-            newFiles += packed.entries().size() - (files.size() - originals);
-            committed = packed.entries();
+            newFiles += entries.size() - (files.size() - originals);
+            committed = entries;
             committed.forEach(file -> pieces.add(file.path()));
             packed.keep();
         }

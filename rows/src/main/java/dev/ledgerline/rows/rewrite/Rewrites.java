@@ -25,7 +25,7 @@ public final class Rewrites {
 
     public Rewrites(LedgerlineClient client, String name, RewriteOptions options) {
         TableInfo info = client.table(name).describe();
-        table = client.table(name).withId(info.id());
+        table = client.table(name).withId(info.id()).withDeletionVectors();
         definition = info.definition();
         driver = new MergeDriver(client, table, info, options);
     }

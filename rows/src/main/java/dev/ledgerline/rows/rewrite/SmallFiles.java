@@ -2,10 +2,12 @@ package dev.ledgerline.rows.rewrite;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
+import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.parquet.FileStatistics;
 import dev.ledgerline.rows.duck.Engine;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SmallFiles {
     private static final int MAX_BATCH_FILES = 20_000;
+    private static final int PURGED_AT_ONE_IN = 20;
     private static final TypeReference<Map<String, @Nullable String>> PARTITION = new TypeReference<>() {};
 
     private final long targetBytes;
@@ -55,19 +58,22 @@ final class SmallFiles {
             long targetBytes,
             long fullBinBytes,
             Consumer<List<DataFile>> packer) {
-        String files = engine.fill("part VARCHAR, arrived BIGINT, path VARCHAR, size BIGINT, root VARCHAR", rows -> {
-            for (DataFile file : plan) {
-                // Two files of half the target would not make a better one.
-                if (file.size() < targetBytes / 2) {
-                    String partition = new String(Json.toBytes(file.partitionValues()), StandardCharsets.UTF_8);
-                    rows.beginRow().append(partition).append(file.modificationTime());
-                    rows.append(file.path())
-                            .append(file.size())
-                            .append(file.root())
-                            .endRow();
-                }
-            }
-        });
+        String files = engine.fill(
+                "part VARCHAR, arrived BIGINT, path VARCHAR, size BIGINT, root VARCHAR, vector VARCHAR", rows -> {
+                    for (DataFile file : plan) {
+                        DeletionVector vector = file.deletionVector();
+                        // Two files of half the target would not make a better one.
+                        if (file.size() < targetBytes / 2 || isWorthPurging(file)) {
+                            String partition = new String(Json.toBytes(file.partitionValues()), StandardCharsets.UTF_8);
+                            rows.beginRow().append(partition).append(file.modificationTime());
+                            rows.append(file.path())
+                                    .append(file.size())
+                                    .append(file.root())
+                                    .append(vector == null ? null : vector.toJson())
+                                    .endRow();
+                        }
+                    }
+                });
         Arrivals.fillIn(engine, files, table, version);
         SmallFiles bins = new SmallFiles(targetBytes, fullBinBytes, packer);
         String sorted = engine.keep("FROM " + files + " ORDER BY part, arrived, version, path");
@@ -75,6 +81,13 @@ final class SmallFiles {
             engine.read("FROM " + sorted, bins::addAll);
         }
         bins.closeBin(true);
+    }
+
+    /** The plan has {@code numRecords} only while the table's vectors are on. Afterwards each of them goes. */
+    private static boolean isWorthPurging(DataFile file) {
+        return file.deletedRows() > 0
+                && (file.stats() == null
+                        || file.deletedRows() * PURGED_AT_ONE_IN >= FileStatistics.rowsIn(file.stats()));
     }
 
     private void addAll(ResultSet rows) throws SQLException {
@@ -90,7 +103,15 @@ final class SmallFiles {
             partition = parse(partitionText);
         }
         bin.add(new DataFile(
-                row.getString(3), row.getLong(4), row.getLong(2), partition, null, true, row.getString(5)));
+                row.getString(3),
+                row.getLong(4),
+                row.getLong(2),
+                partition,
+                null,
+                true,
+                row.getString(5),
+                Map.of(),
+                DeletionVector.parse(row.getString(6))));
         binBytes += row.getLong(4);
         if (binBytes >= fullBinBytes || bin.size() == MAX_BATCH_FILES) {
             closeBin(true);
@@ -98,7 +119,7 @@ final class SmallFiles {
     }
 
     private void closeBin(boolean endsBatch) {
-        if (bin.size() > 1) {
+        if (bin.size() > 1 || bin.stream().anyMatch(file -> file.deletedRows() > 0)) {
             batch.addAll(bin);
             batchBytes += binBytes;
         }

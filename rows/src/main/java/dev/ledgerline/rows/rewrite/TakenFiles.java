@@ -4,17 +4,22 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.client.ChangeListener;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.core.run.DeletedRows;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Follows a table to know which files other writers have removed or replaced since a version. Like {@link PlannedFiles}
- * it keeps hashes, so it now and then takes another file for such a one, and never the reverse.
+ * it keeps hashes, so it now and then takes another file for such a one, and never the reverse. A file whose deletion
+ * vector has only grown is not taken.
  */
 final class TakenFiles implements ChangeListener {
     private final TableClient table;
     private final RoaringBitmap hashes = new RoaringBitmap();
+    private final Map<String, DataFile> marked = new HashMap<>();
     private long version;
     private long ownVersion = -1;
     private boolean isOwnCommit;
@@ -28,8 +33,23 @@ final class TakenFiles implements ChangeListener {
     List<DataFile> without(List<DataFile> files) {
         version = table.changes(version, null, Duration.ZERO, this);
         return files.stream()
-                .filter(file -> !hashes.contains(file.path().hashCode()))
+                .filter(file -> !hashes.contains(file.path().hashCode()) && hasOnlyLostRows(file))
                 .toList();
+    }
+
+    private boolean hasOnlyLostRows(DataFile file) {
+        DataFile now = marked.get(file.path());
+        return now == null
+                || (now.size() == file.size()
+                        && now.partitionValues().equals(file.partitionValues())
+                        && DeletedRows.of(now.deletionVector()).contains(DeletedRows.of(file.deletionVector())));
+    }
+
+    /** The rows that others have deleted from a file of the last answer. */
+    RoaringBitmap deletedFrom(DataFile file) {
+        return RoaringBitmap.andNot(
+                DeletedRows.of(marked.getOrDefault(file.path(), file).deletionVector()),
+                DeletedRows.of(file.deletionVector()));
     }
 
     /** As of which the last answer holds. */
@@ -52,7 +72,11 @@ final class TakenFiles implements ChangeListener {
 
     @Override
     public void add(DataFile file) {
-        take(file.path());
+        if (file.deletionVector() == null) {
+            take(file.path());
+        } else {
+            marked.put(file.path(), file.withStats(null));
+        }
     }
 
     @Override

@@ -22,12 +22,13 @@ import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
  * One attempt at one task of a merge, an update or a delete. It first reads only the columns that decide a match, then rewrites
- * the files that hold one.
+ * the files that hold one, or marks those rows as deleted.
  *
  * <p>An upsert's new rows are those that no task matched, so its last task inserts them. It learns the other tasks'
  * matches from their notes, and works out any that is missing by itself: no task ever waits for another.
@@ -46,9 +47,10 @@ public final class Task {
     private long matchedRows;
     private long deletedRows;
     private long insertedRows;
+    private long rowsReliedOn;
 
     /** What a task did, as it notes it for the command's report. */
-    record Counts(long rewrittenFiles, long matchedRows, long deletedRows, long insertedRows) {
+    record Counts(long rewrittenFiles, long matchedRows, long deletedRows, long insertedRows, long rowsReliedOn) {
         static String noteOf(int task) {
             return "counts-" + task;
         }
@@ -58,7 +60,8 @@ public final class Task {
                     rewrittenFiles + other.rewrittenFiles,
                     matchedRows + other.matchedRows,
                     deletedRows + other.deletedRows,
-                    insertedRows + other.insertedRows);
+                    insertedRows + other.insertedRows,
+                    rowsReliedOn + other.rowsReliedOn);
         }
     }
 
@@ -82,7 +85,7 @@ public final class Task {
      * Carries out a leased task. If the rows themselves are at fault, every attempt would fail, so the merge is ended.
      */
     public static void carryOut(LedgerlineClient client, Lease lease) {
-        TableClient table = client.table(lease.table());
+        TableClient table = client.table(lease.table()).withDeletionVectors();
         MergeClient merge = table.merge(lease.id());
         MergeInfo info = Sweep.describe(table, lease.id());
         if (info == null || !info.missingTasks().contains(lease.task())) {
@@ -138,6 +141,7 @@ public final class Task {
                 .get(0);
         UpsertRule rule = new UpsertRule(engine, table, work, source.path());
         rewrite(rule, number);
+        rowsReliedOn = rule.rowsReliedOn();
         if (number < tasks - 1) {
             staging.put("matched-" + number, rule.matchedRows());
             return;
@@ -160,18 +164,52 @@ public final class Task {
             List<Integer> touched = engine.list(
                     "SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(FileScan.FILE_NUMBER, matches),
                     row -> row.getInt(1));
-            for (List<Integer> group : rewrittenTogether(touched, files)) {
+            Map<Integer, DataFile> marked = new Marking(engine, table).mark(files, matches);
+            if (!marked.isEmpty()) {
+                List<Integer> numbers = List.copyOf(marked.keySet());
+                writeChanged(
+                        rule,
+                        numbers.stream().map(files::get).toList(),
+                        "(" + FileScan.ofFiles(matches, numbers) + ")");
+                added.addAll(marked.values());
+            }
+            List<Integer> others =
+                    touched.stream().filter(file -> !marked.containsKey(file)).toList();
+            for (List<Integer> group : rewrittenTogether(others, files)) {
                 rewrite(rule, group.stream().map(files::get).toList(), "(" + FileScan.ofFiles(matches, group) + ")");
             }
             engine.execute("DROP TABLE " + matches);
         });
     }
 
-    private void rewrite(RowRule rule, List<LocalFile> touched, String matches) {
+    /** Writes only what becomes of the matches, for files that stay. */
+    private void writeChanged(RowRule rule, List<LocalFile> marked, String matches) {
+        long changed = engine.number("SELECT count(*) FROM " + matches) - count(rule, matches);
+        if (changed > 0) {
+            List<DataFile> entries = LocalFile.entries(marked);
+            long live = LocalFile.rowsOf(entries)
+                    - entries.stream().mapToLong(DataFile::deletedRows).sum();
+            String found = engine.keep("FROM " + amongTouchedFiles(matches));
+            store(writer.rewrite(
+                    marked,
+                    live - changed,
+                    scan -> rule.replacement(
+                            "FROM (%s) SEMI JOIN %s USING (%s)".formatted(scan, found, FileScan.ROW_ID), found)));
+            engine.execute("DROP TABLE " + found);
+        }
+    }
+
+    /** Adds the matches to the task's counts, and returns how many of them are dropped. */
+    private long count(RowRule rule, String matches) {
         long dropped = engine.number("SELECT count(*) FROM " + matches + " WHERE " + rule.dropsMatch());
         matchedRows += engine.number("SELECT count(*) FROM " + matches);
         deletedRows += dropped;
-        store(writer.rewrite(touched, dropped, scan -> rule.replacement(scan, amongTouchedFiles(matches))));
+        return dropped;
+    }
+
+    private void rewrite(RowRule rule, List<LocalFile> touched, String matches) {
+        store(writer.rewrite(
+                touched, count(rule, matches), scan -> rule.replacement(scan, amongTouchedFiles(matches))));
         touched.forEach(file -> removed.add(file.entry().path()));
     }
 
@@ -202,7 +240,7 @@ public final class Task {
 
     private void forEachBatch(int number, Consumer<List<LocalFile>> action) {
         List<DataFile> files;
-        try (Plan plan = merge.task(number, false)) {
+        try (Plan plan = merge.task(number, table.writesDeletionVectors())) {
             files = new ArrayList<>(plan.toList());
         }
         files.sort(FileScan.ARRIVAL);
@@ -226,7 +264,7 @@ public final class Task {
     private void handIn(int number) {
         staging.put(
                 Counts.noteOf(number),
-                Json.toBytes(new Counts(removed.size(), matchedRows, deletedRows, insertedRows)));
+                Json.toBytes(new Counts(removed.size(), matchedRows, deletedRows, insertedRows, rowsReliedOn)));
         merge.putResult(number, Actions.of(added, removed), readVersion);
     }
 }

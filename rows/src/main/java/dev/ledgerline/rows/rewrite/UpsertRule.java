@@ -33,6 +33,7 @@ final class UpsertRule implements RowRule {
     private final String source;
     private final String sameKey;
     private final RoaringBitmap matched = new RoaringBitmap();
+    private long keptRows;
 
     UpsertRule(Engine engine, TableDefinition table, Work.Upsert work, Path sourceFile) {
         this.engine = engine;
@@ -77,6 +78,7 @@ final class UpsertRule implements RowRule {
                 engine.keep("SELECT %s, source.%s, %s FROM (%s) AS target JOIN (FROM %s WHERE %s) AS source ON %s"
                         .formatted(FileScan.ROW_ID, ROW_NUMBER, isDeleted, scan, source, hasNoNull(keys), sameKey));
         engine.forEachRow("SELECT " + ROW_NUMBER + " FROM " + pairs, row -> matched.add(row.getInt(1)));
+        keptRows += engine.number("SELECT count(*) FROM %s WHERE %s IS NULL".formatted(pairs, IS_DELETED));
         engine.execute("DELETE FROM %s WHERE %s IS NULL".formatted(pairs, IS_DELETED));
         return pairs;
     }
@@ -97,6 +99,11 @@ final class UpsertRule implements RowRule {
     @Override
     public String dropsMatch() {
         return IS_DELETED;
+    }
+
+    /** How many rows so far stay as they are, and have kept a source row from being inserted. */
+    long rowsReliedOn() {
+        return work.clauses().insertIf().equals(MergeClauses.NEVER) ? 0 : keptRows;
     }
 
     /** Counts the source rows that are not to be inserted as matched. Returns how many rows are left to insert. */

@@ -18,6 +18,7 @@ import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Scan;
 import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.plan.Splits;
+import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
@@ -181,6 +182,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         // Before the reply begins, since one that breaks off could not say why.
         Queue<Selection> planned = new ConcurrentLinkedQueue<>();
         ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
+        planned.forEach(ScanPlanning::requireNoVectors);
         JsonNode filter = parse(page.filter());
         CheckedPage checked = new FileCheck(resources, readers, shown, page.reader())
                 .requireReadable(
@@ -198,6 +200,16 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 checked,
                 withDeletes ? EmptyDeletes.provide(table, shown) : null);
         return ledger.planner().scan(view.files(), condition, page.range(), format);
+    }
+
+    private static void requireNoVectors(Selection files) {
+        String path = StoredVectors.firstPath(files.run(), files.rows());
+        if (path != null) {
+            throw LedgerlineException.badRequest(
+                    "The file " + path
+                            + " has a deletion vector, and this catalog does not serve deletion vectors. Read the table with"
+                            + " Ledgerline's own connectors, or drop its vectors with 'alter --no-deletion-vectors' and then 'optimize'.");
+        }
     }
 
     private HeldCondition conditionOf(PlanTask page, View view, TableInfo newest) {

@@ -69,7 +69,7 @@ record Snapshots(TableInfo info, SchemaIds schemaIds, String manifestList) {
     }
 
     private static String operationOf(CommitInfo commit) {
-        if (commit.removed() == 0) {
+        if (!commit.endsRows()) {
             return "append";
         }
         if (!commit.dataChange()) {
