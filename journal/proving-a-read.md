@@ -29,6 +29,14 @@ The look at the slot begins after the sequencer's answer, about a millisecond af
 | small plans, worst class, p99 | 61, 69 | 71, 74 |
 | GETs a second, first run | 375 | 549 |
 
+The two further checks for every read, by the same command, in three alternating runs on a busy machine:
+
+| | once a second | for every read |
+| --- | --- | --- |
+| one identifier, p50 | 38, 39, 39 | 41, 43, 45 |
+| small plans, worst class, p99 | 77, 85, 77 | 81, 90, 119 |
+| whole GETs, first run | 11,980 | 21,197 |
+
 ## A write that overwrote another history
 
 The same reading found a loss. If a whole bucket is set back past the start of a term, the next term gets that one's ordinal, and so its names. A sequencer that had slept through

@@ -18,7 +18,14 @@ from .records import DataFile
 _REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/input-files.md says."
 
 
-def read(file: DataFile, location: str, columns: Sequence[Column], partition_by: Sequence[str]) -> pa.Table:
+def read(
+    file: DataFile,
+    location: str,
+    columns: Sequence[Column],
+    partition_by: Sequence[str],
+    not_in: DataFile | None = None,
+) -> pa.Table:
+    """Leaves out the rows that `not_in`, another entry of the same file, has too."""
     folder = file.root or location
     name = f"{folder}/{file.path}"
     content = _fetch(file, folder, name)
@@ -41,6 +48,9 @@ def read(file: DataFile, location: str, columns: Sequence[Column], partition_by:
                 raise BadRequestError(f"The partition value '{column.name}' of {name}: {misfit}. {_REWRITE}") from None
             arrays[column.name] = pa.repeat(value, stored.num_rows)
     rows = pa.Table.from_arrays([arrays[column.name] for column in columns], schema=arrow_schema(columns))
+    if not_in:
+        own, other = (deleted_mask(entry.deletion_vector, rows.num_rows) for entry in (file, not_in))
+        return rows.filter(pc.and_not(other, own))
     return rows.filter(pc.invert(deleted_mask(file.deletion_vector, rows.num_rows))) if file.deletion_vector else rows
 
 

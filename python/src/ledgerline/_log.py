@@ -28,8 +28,21 @@ def plan(
     fields = {"version": version, "where": where, "statsColumns": stats_columns and list(stats_columns)}
     body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
     headers = _ARROW | (_KNOWS_VECTORS if knows_vectors else {})
-    reply = routes.send(Request("POST", "/files", body, headers, is_whole=lambda body: body.endswith(_END_OF_ARROW)))
-    return [file for batch in pa.ipc.open_stream(reply.body) for file in _files_in(batch)]
+    return _planned(routes, Request("POST", "/files", body, headers, is_whole=_is_whole_plan))
+
+
+def ended(routes: TableRoutes, version: int) -> list[DataFile]:
+    """The entries that a version removed or replaced."""
+    route = f"/commits/{version}/ended"
+    return _planned(routes, Request("GET", route, headers=_ARROW | _KNOWS_VECTORS, is_whole=_is_whole_plan))
+
+
+def _is_whole_plan(body: bytes) -> bool:
+    return body.endswith(_END_OF_ARROW)
+
+
+def _planned(routes: TableRoutes, request: Request) -> list[DataFile]:
+    return [file for batch in pa.ipc.open_stream(routes.send(request).body) for file in _files_in(batch)]
 
 
 def _files_in(batch: pa.RecordBatch) -> Iterator[DataFile]:
@@ -109,4 +122,6 @@ def _commit(entry: dict[str, Any]) -> Commit:
         added=entry["added"],
         removed=entry["removed"],
         data_change=entry["dataChange"],
+        replaced=entry.get("replaced", 0),
+        merge_key=tuple(entry["mergeKey"]) if "mergeKey" in entry else None,
     )

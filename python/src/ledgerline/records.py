@@ -29,6 +29,9 @@ class Commit:
     added: int
     removed: int
     data_change: bool
+    replaced: int = 0
+    """How many of its adds were of live paths."""
+    merge_key: tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 import pyarrow as pa
 
 from . import _append, _log
+from ._changed_rows import ChangedRows
 from ._input import as_arrow
 from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of
@@ -75,3 +76,10 @@ class Table:
     def changes(self, after: int, *, wait_seconds: int = 0, deletion_vectors: bool = False) -> Iterator[Change]:
         """The versions from `after` + 1 to the newest. If there is none yet, waits for one, for 60 s at most."""
         return _log.changes(self._routes, after, wait_seconds, deletion_vectors)
+
+    def changed_rows(self, after: int, until: int | None = None) -> pa.RecordBatchReader:
+        """The rows that the versions after `after` inserted, updated and deleted, up to `until` or the newest.
+
+        They come in the order of versions, with `_change_type`, `_commit_version` and `_commit_timestamp`.
+        """
+        return ChangedRows(self._routes, after, until).reader()

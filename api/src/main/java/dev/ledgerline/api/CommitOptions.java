@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaVersion the version by whose columns the actions were written. Null is the newest
  * @param byRow whether the write holds good if rows that it read, and left alone, have been deleted since. Other commits'
  *     deletion vectors then conflict only in the rows that it deletes too, and in the files that it removes
+ * @param mergeKey the columns by which a merge matched rows, so that a feed of changed rows can tell its updates
  * @param sender set by the coordinator that receives the commit. A client does not send it
  */
 public record CommitOptions(
@@ -41,6 +42,7 @@ public record CommitOptions(
         @Nullable List<String> besideMerges,
         @Nullable Long schemaVersion,
         boolean byRow,
+        @Nullable List<String> mergeKey,
         Sender sender) {
 
     public static final CommitOptions NONE = new CommitOptions(
@@ -59,6 +61,7 @@ public record CommitOptions(
             null,
             null,
             false,
+            null,
             Sender.UNKNOWN);
 
     public CommitOptions withVersion(long version) {
@@ -78,6 +81,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -98,6 +102,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -118,6 +123,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -138,6 +144,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -158,6 +165,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -178,6 +186,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -198,6 +207,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -218,6 +228,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -238,6 +249,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -258,6 +270,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -278,6 +291,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -298,6 +312,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -318,6 +333,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -338,6 +354,7 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
                 sender);
     }
 
@@ -358,6 +375,28 @@ public record CommitOptions(
                 besideMerges,
                 schemaVersion,
                 byRow,
+                mergeKey,
+                sender);
+    }
+
+    public CommitOptions withMergeKey(@Nullable List<String> mergeKey) {
+        return new CommitOptions(
+                version,
+                idempotencyKey,
+                readVersion,
+                where,
+                serializable,
+                operation,
+                author,
+                app,
+                epoch,
+                fingerprint,
+                refuseRemoved,
+                storedAfter,
+                besideMerges,
+                schemaVersion,
+                byRow,
+                mergeKey,
                 sender);
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isolation {@code "serializable"}, or null for the default, under which appends never stop a merge
  * @param readVersion the version to plan at; null is the newest
  * @param work tells workers what to do, and means nothing to a coordinator; only merges that have it are leased
+ * @param mergeKey as in {@link CommitOptions}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record MergeRequest(
@@ -20,7 +22,8 @@ public record MergeRequest(
         @Nullable Long readVersion,
         @Nullable JsonNode work,
         @Nullable String operation,
-        @Nullable String author) {
+        @Nullable String author,
+        @Nullable List<String> mergeKey) {
 
     public static final String SERIALIZABLE = "serializable";
 
@@ -29,26 +32,30 @@ public record MergeRequest(
     }
 
     public static MergeRequest of(@Nullable String where, int tasks) {
-        return new MergeRequest(where, tasks, null, null, null, null, null);
+        return new MergeRequest(where, tasks, null, null, null, null, null, null);
     }
 
     public MergeRequest withIsolation(@Nullable String isolation) {
-        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author);
+        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author, mergeKey);
     }
 
     public MergeRequest withReadVersion(long readVersion) {
-        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author);
+        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author, mergeKey);
     }
 
     public MergeRequest withWork(@Nullable JsonNode work) {
-        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author);
+        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author, mergeKey);
     }
 
     public MergeRequest withOperation(@Nullable String operation) {
-        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author);
+        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author, mergeKey);
+    }
+
+    public MergeRequest withMergeKey(@Nullable List<String> mergeKey) {
+        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author, mergeKey);
     }
 
     public MergeRequest withAuthor(@Nullable String author) {
-        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author);
+        return new MergeRequest(where, tasks, isolation, readVersion, work, operation, author, mergeKey);
     }
 }

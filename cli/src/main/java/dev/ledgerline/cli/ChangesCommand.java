@@ -3,12 +3,17 @@ package dev.ledgerline.cli;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.command.RowFeed;
 import dev.ledgerline.command.StandardOutput;
 import java.io.BufferedOutputStream;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +38,17 @@ final class ChangesCommand extends TableCommand {
             description = "Go on to print new commits as they come.")
     private boolean follow;
 
+    @Option(
+            names = "--rows",
+            description = "Print the changed rows instead, with _change_type, _commit_version and _commit_timestamp.")
+    private boolean rows;
+
+    @Option(
+            names = "--format",
+            paramLabel = "json|csv",
+            description = "How to print rows; json is JSON Lines, and the default.")
+    private RowFeed.Format format = RowFeed.Format.JSON;
+
     @Mixin
     private VectorsOption vectors = new VectorsOption();
 
@@ -44,9 +60,25 @@ final class ChangesCommand extends TableCommand {
         if (!follow && from == null) {
             throw LedgerlineException.badRequest("Say where to start with --from, or give --follow.");
         }
+        if (!rows && format != RowFeed.Format.JSON) {
+            throw LedgerlineException.badRequest("Actions are printed only as JSON. Give --rows too.");
+        }
         TableInfo newest = named.describe();
         TableClient table = vectors.statedIn(named.withId(newest.id()));
         long start = from == null ? newest.version() : from;
+        if (rows) {
+            ServiceLoader.load(RowFeed.class)
+                    .findFirst()
+                    .orElseThrow()
+                    .print(
+                            table,
+                            start,
+                            follow || to != null ? to : Long.valueOf(newest.version()),
+                            format,
+                            new BufferedWriter(
+                                    new OutputStreamWriter(new StandardOutput(), StandardCharsets.UTF_8), 1 << 16));
+            return;
+        }
         try (OutputStream lines = new BufferedOutputStream(new StandardOutput(), 1 << 16)) {
             if (follow) {
                 table.followCopying(start, lines, () -> {

@@ -154,6 +154,11 @@ public final class TableClient {
                 .query("refuseRemoved", options.refuseRemoved() ? true : null)
                 .query("besideMerges", options.besideMerges() == null ? null : String.join(",", options.besideMerges()))
                 .query("storedAfter", options.storedAfter())
+                .query(
+                        "mergeKey",
+                        options.mergeKey() == null
+                                ? null
+                                : Json.mapper().valueToTree(options.mergeKey()).toString())
                 .query("byRow", options.byRow() ? true : null)
                 .query("schemaVersion", options.schemaVersion());
     }
@@ -236,6 +241,15 @@ public final class TableClient {
                 .query("skip", skip)
                 .query("limit", limit);
         transport.send(request, ChangeFeed.ofOneCommit(sink));
+    }
+
+    /** The entries that a version removed or replaced, as the version before it had them. The caller closes the plan. */
+    public Plan ended(long version) {
+        return Plan.ofPinned(() -> PlanReply.open(
+                routes,
+                routes.read("GET", "/commits/" + version + "/ended").lengthy(),
+                false,
+                PlanFormat.COMPACT_ARROW));
     }
 
     /**

@@ -8,12 +8,12 @@ import org.apache.spark.sql.connector.read.PartitionReader;
 import org.jspecify.annotations.Nullable;
 
 /** Opens each part only when the rows before it have been taken. */
-final class ChainedReader<T> implements PartitionReader<T> {
-    private final Iterator<FilePart> parts;
-    private final Function<FilePart, PartitionReader<T>> open;
+final class ChainedReader<P, T> implements PartitionReader<T> {
+    private final Iterator<P> parts;
+    private final Function<P, PartitionReader<T>> open;
     private @Nullable PartitionReader<T> current;
 
-    ChainedReader(Iterator<FilePart> parts, Function<FilePart, PartitionReader<T>> open) {
+    ChainedReader(Iterator<P> parts, Function<P, PartitionReader<T>> open) {
         this.parts = parts;
         this.open = open;
     }

@@ -59,7 +59,7 @@ record Commit(
         String author = SparkSession.active().sparkContext().sparkUser();
         CommitResult result;
         try {
-            result = send(change, options.withAuthor(author));
+            result = send(change, options.withAuthor(author).withMergeKey(MatchedColumns.find()));
         } catch (Refusal refusal) {
             // After any other failure the commit may yet land, and would need its files.
             if (refusal.code() == ErrorCode.CONFLICT && !refusal.followsLostReply()) {

@@ -24,6 +24,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
 
     private static synchronized void extend(SparkSessionExtensions extensions) {
         if (EXTENDED.add(extensions)) {
+            extensions.injectHintResolutionRule(ChangeFeeds::new);
             extensions.injectOptimizerRule(session -> new TargetCopies());
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
             extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());
@@ -48,6 +49,11 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
                     "postHocResolutionRules",
                     analyzer.postHocResolutionRules()
                             .concat(Trees.seq(List.of(new EvolvedSources(session), new HiddenMergeKeys()))),
+                    true);
+            FieldUtils.writeField(
+                    analyzer,
+                    "hintResolutionRules",
+                    analyzer.hintResolutionRules().concat(Trees.seq(List.of(new ChangeFeeds(session)))),
                     true);
             FieldUtils.writeField(state, "sqlParser", new EmptyNamespaceParser(state.sqlParser()), true);
         } catch (IllegalAccessException e) {

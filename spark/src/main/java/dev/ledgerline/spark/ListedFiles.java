@@ -18,9 +18,7 @@ record ListedFiles(TableRef table, List<FilePart> listed) implements TaskInput {
         SQLConf settings = SparkSession.active().sessionState().conf();
         long work =
                 files.stream().mapToLong(file -> file.size() + OPENING_BYTES).sum();
-        long taskBytes = Math.min(
-                settings.filesMaxPartitionBytes(),
-                work / SparkSession.active().sparkContext().defaultParallelism());
+        long taskBytes = taskBytes(work);
         long partBytes =
                 Math.min(settings.filesMaxPartitionBytes(), Math.max(taskBytes, settings.filesOpenCostInBytes()));
         List<TaskInput> tasks = new ArrayList<>();
@@ -42,6 +40,13 @@ record ListedFiles(TableRef table, List<FilePart> listed) implements TaskInput {
             tasks.add(new ListedFiles(table, parts));
         }
         return tasks;
+    }
+
+    static long taskBytes(long allBytes) {
+        SparkSession spark = SparkSession.active();
+        return Math.min(
+                spark.sessionState().conf().filesMaxPartitionBytes(),
+                allBytes / spark.sparkContext().defaultParallelism());
     }
 
     @Override

@@ -13,6 +13,8 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  */
 final class Options {
     private static final List<String> OF_SCANS = List.of("filesPerTask");
+    private static final List<String> OF_RANGES =
+            List.of("startingVersion", "startingTimestamp", "endingVersion", "endingTimestamp");
     private static final List<String> OF_FILES = List.of("compression", "parquet.compression", "maxRecordsPerFile");
     private static final List<String> OF_TRANSACTIONS = List.of("readVersion", "isolation");
     private static final List<String> OF_STREAMS = List.of("checkpointLocation", "queryName");
@@ -44,6 +46,24 @@ final class Options {
                 Stream.of(StreamOptions.NAMES, OF_SCHEMAS),
                 "readStream",
                 "It has " + String.join(", ", StreamOptions.NAMES) + ".");
+    }
+
+    static void requireForChanges(CaseInsensitiveStringMap options) {
+        require(
+                options,
+                Stream.of(OF_RANGES, OF_SCHEMAS, List.of(ChangeFeeds.OPTION)),
+                "change feed",
+                "It has " + String.join(", ", OF_RANGES) + ".");
+    }
+
+    static void requireForStreamedChanges(CaseInsensitiveStringMap options) {
+        List<String> names =
+                List.of("startingVersion", "startingTimestamp", "maxFilesPerTrigger", "maxBytesPerTrigger");
+        require(
+                options,
+                Stream.of(names, OF_SCHEMAS, List.of(ChangeFeeds.OPTION)),
+                "change feed",
+                "A stream of it has " + String.join(", ", names) + ".");
     }
 
     /** Also for the scan of a statement's target, to which Spark gives the same options. */
@@ -81,7 +101,9 @@ final class Options {
     }
 
     private static boolean statesTheDefault(Map.Entry<String, String> option) {
-        return option.getKey().equalsIgnoreCase("partitionOverwriteMode")
-                && "static".equalsIgnoreCase(option.getValue());
+        return (option.getKey().equalsIgnoreCase("partitionOverwriteMode")
+                        && "static".equalsIgnoreCase(option.getValue()))
+                || (option.getKey().equalsIgnoreCase(ChangeFeeds.OPTION)
+                        && "false".equalsIgnoreCase(option.getValue()));
     }
 }

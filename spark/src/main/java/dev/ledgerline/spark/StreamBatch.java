@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.FileChange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,26 +11,42 @@ final class StreamBatch {
     static final int MOST_FILES = 200_000;
 
     private final List<DataFile> files = new ArrayList<>();
+    private final List<FileChange> changes = new ArrayList<>();
     private final StreamPosition start;
-    private final int maxFiles;
+    private int filesLeft;
     private long bytesLeft;
     private StreamPosition end;
 
     StreamBatch(StreamPosition start, int maxFiles, long maxBytes) {
         this.start = start;
         this.end = start;
-        this.maxFiles = maxFiles;
+        this.filesLeft = maxFiles;
         this.bytesLeft = maxBytes;
     }
 
     /** How many more files it may take. The last may pass the limit on bytes, so a large file stops no stream. */
     int room() {
-        return bytesLeft > 0 ? maxFiles - files.size() : 0;
+        return bytesLeft > 0 ? Math.max(0, filesLeft) : 0;
     }
 
     void add(DataFile file) {
         files.add(file);
+        filesLeft--;
         bytesLeft -= file.size();
+    }
+
+    void add(FileChange change) {
+        if (change.files() > 0) {
+            changes.add(change);
+        }
+        filesLeft -= change.files();
+        bytesLeft -= change.bytes();
+        end = StreamPosition.after(change.commit(), change.addsSoFar());
+    }
+
+    /** Those of a feed of changed rows, whose {@link #files} are of its first snapshot. */
+    List<FileChange> changes() {
+        return changes;
     }
 
     void reach(StreamPosition position) {

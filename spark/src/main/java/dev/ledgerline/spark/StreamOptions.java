@@ -19,7 +19,7 @@ import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 
-/** The options of {@code readStream}, which have Delta Lake's names and defaults. */
+/** The options of {@code readStream} and of a change feed, which have Delta Lake's names and defaults. */
 record StreamOptions(
         @Nullable String startingVersion,
         @Nullable Instant startingTime,
@@ -38,7 +38,6 @@ record StreamOptions(
     private static final int DEFAULT_FILES = 1000;
 
     static StreamOptions of(CaseInsensitiveStringMap options) {
-        Options.requireForStreamingRead(options);
         if (options.containsKey("startingVersion") && options.containsKey("startingTimestamp")) {
             throw LedgerlineException.badRequest("Give a startingVersion or a startingTimestamp, not both.");
         }
@@ -52,7 +51,7 @@ record StreamOptions(
                 value(options, "startingVersion", "\\d{1,18}|latest", "a version or 'latest'")
                         .orElse(null),
                 Optional.ofNullable(options.get("startingTimestamp"))
-                        .map(StreamOptions::time)
+                        .map(text -> time("startingTimestamp", text))
                         .orElse(null),
                 (int) Math.min(files, StreamBatch.MOST_FILES),
                 bytes.orElse(Long.MAX_VALUE),
@@ -77,6 +76,21 @@ record StreamOptions(
         return StreamPosition.after(table.describe(At.version(before)));
     }
 
+    /** The last version of a change feed that is no stream. */
+    static TableInfo end(CaseInsensitiveStringMap options, TableClient table, TableInfo newest) {
+        Optional<Long> version =
+                value(options, "endingVersion", "\\d{1,18}", "a version").map(Long::valueOf);
+        Optional<Instant> time =
+                Optional.ofNullable(options.get("endingTimestamp")).map(text -> time("endingTimestamp", text));
+        if (version.isPresent() && time.isPresent()) {
+            throw LedgerlineException.badRequest("Give an endingVersion or an endingTimestamp, not both.");
+        }
+        return version.map(At::version)
+                .or(() -> time.filter(newest.time()::isAfter).map(At::timestamp))
+                .map(table::describe)
+                .orElse(newest);
+    }
+
     boolean skips(CommitInfo change) {
         return skipsChanges || (skipsDeletes && change.added() == 0);
     }
@@ -98,16 +112,16 @@ record StreamOptions(
         }
     }
 
-    private static Instant time(String text) {
+    private static Instant time(String name, String text) {
         ZoneId zone = DateTimeUtils.getZoneId(SQLConf.get().sessionLocalTimeZone());
         Option<Object> micros = DateTimeUtils.stringToTimestamp(UTF8String.fromString(text), zone);
         if (micros.isEmpty()) {
-            throw refusal("startingTimestamp", "a time such as 2026-12-01 08:00:00", text);
+            throw refusal(name, "a time such as 2026-12-01 08:00:00", text);
         }
         return DateTimeUtils.microsToInstant((Long) micros.get());
     }
 
-    private static boolean flag(CaseInsensitiveStringMap options, String name) {
+    static boolean flag(CaseInsensitiveStringMap options, String name) {
         return value(options, name, "true|false", "true or false")
                 .map(Boolean::valueOf)
                 .orElse(false);

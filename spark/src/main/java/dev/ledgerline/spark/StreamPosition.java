@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.FileChanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,10 @@ record StreamPosition(
     static StreamPosition after(CommitInfo commit, long adds) {
         return new StreamPosition(
                 commit.version(), commit.time().toEpochMilli(), adds == commit.added() ? 0 : adds, null);
+    }
+
+    FileChanges.Place place() {
+        return new FileChanges.Place(version, adds);
     }
 
     StreamPosition withNextPath(@Nullable String path) {

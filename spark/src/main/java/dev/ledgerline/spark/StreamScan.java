@@ -15,7 +15,8 @@ record StreamScan(LedgerlineTable table, CaseInsensitiveStringMap options) imple
     @Override
     public MicroBatchStream toMicroBatchStream(String checkpointLocation) {
 
-        return new TableStream(table.ref(), table.layout(), StreamOptions.of(options));
+        Options.requireForStreamingRead(options);
+        return new TableStream(table.ref(), table.layout(), StreamOptions.of(options), null);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.client.FileChanges;
 import dev.ledgerline.spark.StreamOffset.Progress;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -30,12 +31,15 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
     private final TableRef table;
     private final Layout layout;
     private final StreamOptions options;
+    private final @Nullable ChangeTable feed;
     private @Nullable TableInfo availableNow;
     private @Nullable FirstSnapshot snapshot;
     private @Nullable StreamBatch latest;
     private @Nullable PartitionReaderFactory readers;
 
-    TableStream(TableRef table, Layout layout, StreamOptions options) {
+    /** @param feed if not null, the stream gives all changed rows */
+    TableStream(TableRef table, Layout layout, StreamOptions options, @Nullable ChangeTable feed) {
+        this.feed = feed;
         this.table = table.asTimeTravel();
         this.layout = layout;
         this.options = options;
@@ -80,7 +84,7 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
                     ? new StreamBatch(from, StreamBatch.MOST_FILES + 1, Long.MAX_VALUE)
                     : new StreamBatch(from, options.maxFiles(), options.maxBytes());
             fill(batch, StreamPosition.after(newest), options::skips);
-            if (batch.files().size() > StreamBatch.MOST_FILES) {
+            if (limit instanceof ReadAllAvailable && batch.room() == 0) {
                 throw LedgerlineException.tooLarge("Over " + StreamBatch.MOST_FILES
                         + " files wait, which is too many for one batch. Use Trigger.AvailableNow.");
             }
@@ -97,7 +101,8 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
                 latest != null && latest.start().equals(from) && latest.end().equals(to.reached())
                         ? latest
                         : explained(() -> replay(from, to));
-        return ListedFiles.divide(table, batch.files()).toArray(InputPartition[]::new);
+        return (feed == null ? ListedFiles.divide(table, batch.files()) : ChangeTask.divide(table, batch))
+                .toArray(InputPartition[]::new);
     }
 
     /** Any change between the two was skipped when the batch was first cut. */
@@ -117,9 +122,16 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
         }
         if (batch.end().nextPath() == null) {
             snapshot = null;
-            new AppendedFiles(table.client(), batch, skips).fill(stop);
+            if (feed == null) {
+                new AppendedFiles(table.client(), batch, skips, stop).fill();
+            } else {
+                for (FileChanges changes = feed.between(batch.end().place(), stop.place());
+                        batch.room() > 0 && changes.hasNext(); ) {
+                    batch.add(changes.next());
+                }
+            }
         }
-        if (!batch.files().isEmpty()) {
+        if (!batch.files().isEmpty() || !batch.changes().isEmpty()) {
             requireSameColumns(batch.end().version());
         }
         latest = batch;
@@ -180,7 +192,7 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
     @Override
     public PartitionReaderFactory createReaderFactory() {
         if (readers == null) {
-            readers = WholeRows.of(layout, false);
+            readers = feed == null ? WholeRows.of(layout, false) : ChangeReaders.of(layout);
         }
         return readers;
     }

@@ -263,7 +263,7 @@ class ReadStreamTest extends OnSpark {
                 client.table(name).describe(),
                 LedgerlineTable.Purpose.READ);
         return new TableStream(
-                table.ref(), table.layout(), new StreamOptions(null, null, files, Long.MAX_VALUE, false, false));
+                table.ref(), table.layout(), new StreamOptions(null, null, files, Long.MAX_VALUE, false, false), null);
     }
 
     private static List<String> commitEntries(TableClient table, String prefix, int count) {

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeKey;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
@@ -53,6 +54,7 @@ public record CommitRequest(
         }
         requireShort("operation", options.operation());
         requireShort("author", options.author());
+        MergeKey.requireValid(options.mergeKey());
         requireShort("app", options.app());
         if ((options.app() == null) != (options.epoch() == null)) {
             throw LedgerlineException.badRequest("Give both app and epoch, or neither.");

@@ -282,7 +282,8 @@ public final class Committer {
                     request.merge(),
                     epoch,
                     StockAppend.makeRoomFor(epoch, draft),
-                    joined.vectors());
+                    joined.vectors(),
+                    options.mergeKey());
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))

@@ -113,7 +113,8 @@ public sealed interface Entry {
             @Tag("m") @Nullable RunId merge,
             @Tag("e") @Nullable Epoch epoch,
             @Tag("r") @Nullable Map<String, Epoch> restoredEpochs,
-            @Tag("z") @Nullable Vectors vectors)
+            @Tag("z") @Nullable Vectors vectors,
+            @Tag("j") @Nullable List<String> mergeKey)
             implements Entry {
         /** One without deletion vectors, or with only those of earlier versions. */
         public Commit(
@@ -144,6 +145,7 @@ public sealed interface Entry {
                     merge,
                     epoch,
                     restoredEpochs,
+                    null,
                     null);
         }
 
@@ -157,7 +159,9 @@ public sealed interface Entry {
                     change.addCount(),
                     change.removeCount(),
                     change.dataChange(),
-                    vectors == null ? 0 : vectors.files());
+                    vectors == null ? 0 : vectors.files(),
+                    Math.max(0, Rows.count(killed) - change.removeCount()),
+                    mergeKey);
         }
     }
 

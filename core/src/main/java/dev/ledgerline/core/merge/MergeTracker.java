@@ -313,7 +313,8 @@ public final class MergeTracker {
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = stated.withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
-                        .withAuthor(request.author());
+                        .withAuthor(request.author())
+                        .withMergeKey(request.mergeKey());
                 CommitRequest commit = CommitRequest.ofMerge(state.id(), whole.change(), options, merge.id());
                 return withReadCheck(state, check -> committer
                         .commit(commit, check, whole.findings())

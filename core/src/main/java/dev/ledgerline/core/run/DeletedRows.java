@@ -40,6 +40,13 @@ public final class DeletedRows {
                 : toVector(rows);
     }
 
+    /** The vector that leaves only the rows which {@code other} deletes and {@code own} does not. Null if there is none. */
+    public static @Nullable DeletionVector leaving(
+            @Nullable DeletionVector own, @Nullable DeletionVector other, long fileRows) {
+        RoaringBitmap rest = RoaringBitmap.flip(RoaringBitmap.andNot(of(other), of(own)), 0L, fileRows);
+        return rest.isEmpty() ? null : toVector(rest);
+    }
+
     /** Throws {@link IllegalArgumentException}, with the reason, unless these are a vector's bytes. */
     public static RoaringBitmap decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);

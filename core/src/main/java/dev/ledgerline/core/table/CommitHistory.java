@@ -96,7 +96,7 @@ final class CommitHistory {
     private CommitInfo creationInfo(TableState head) {
         Instant time =
                 Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
-        return new CommitInfo(0, time, "create", null, null, 0, 0, false, 0);
+        return new CommitInfo(0, time, "create", null, null, 0, 0, false, 0, 0, null);
     }
 
     private List<Run> open(List<RunRef> refs) {

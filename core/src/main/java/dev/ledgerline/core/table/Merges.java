@@ -4,6 +4,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.MergeKey;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.cluster.AgeCheck;
@@ -326,6 +327,7 @@ public final class Merges {
         }
         CommitRequest.requireShort("operation", request.operation());
         CommitRequest.requireShort("author", request.author());
+        MergeKey.requireValid(request.mergeKey());
     }
 
     private static RunId parse(String id) {

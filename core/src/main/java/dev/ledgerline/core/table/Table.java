@@ -24,7 +24,9 @@ import dev.ledgerline.core.keyset.KeySetBuilder;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.TableLog;
@@ -47,6 +49,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -331,6 +334,17 @@ public final class Table {
      */
     public List<CommitView> commits(long first, long last) {
         return resolver.withHead((on, head) -> on.history().commits(head, first, last));
+    }
+
+    /** Like {@link #reading}, on those files of the version before this one that it removed or replaced. */
+    public <T> T readingEnded(long version, Function<View, T> work) {
+        CommitView commit = commitAt(version);
+        List<RunRef> named = Stream.concat(commit.adds().stream(), commit.removes().stream())
+                .map(Run::ref)
+                .toList();
+        return resolver.atVersion(
+                At.version(Math.max(0, version - 1)),
+                (table, head, state) -> work.apply(View.ofPaths(state, table.storage(), named)));
     }
 
     /** Up to {@code limit} retained versions before {@code beforeVersion}, newest first. */

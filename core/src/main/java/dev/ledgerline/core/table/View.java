@@ -2,6 +2,8 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import java.time.Instant;
@@ -12,11 +14,16 @@ import java.util.List;
  */
 public record View(String tableId, long version, Instant time, TableDefinition definition, List<MaskedRun> files) {
     static View of(TableState state, Storage storage) {
+        return of(state, storage.open(state.files().forPlans()));
+    }
+
+    /** Only the files whose paths are in some runs of actions. */
+    static View ofPaths(TableState state, Storage storage, List<RunRef> actions) {
+        return of(state, state.files().openOnly(PathSet.of(storage, actions).liveRowsIn(state.files()), storage));
+    }
+
+    private static View of(TableState state, List<MaskedRun> files) {
         return new View(
-                state.id(),
-                state.version(),
-                Instant.ofEpochMilli(state.timeMillis()),
-                state.definition(),
-                storage.open(state.files().forPlans()));
+                state.id(), state.version(), Instant.ofEpochMilli(state.timeMillis()), state.definition(), files);
     }
 }

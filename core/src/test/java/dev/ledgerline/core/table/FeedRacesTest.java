@@ -41,7 +41,7 @@ class FeedRacesTest {
     }
 
     @Test
-    void aReadCostsItsTwoChecksAndTheSequencerNothing() {
+    void aReadCostsItsFourChecksAndTheSequencerNothing() {
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
@@ -298,8 +298,12 @@ class FeedRacesTest {
         assertThat(steps).noneMatch(Kind.LIST.of(""));
         assertThat(steps)
                 .filteredOn(Kind.READ.of(""))
-                .satisfiesExactly(step -> assertThat(step.name()).contains("terms/"), step -> assertThat(step.name())
-                        .contains("log/"));
+                .map(StoreStep::name)
+                .satisfiesExactlyInAnyOrder(
+                        marker -> assertThat(marker).contains("terms/"),
+                        fence -> assertThat(fence).endsWith("/fence"),
+                        record -> assertThat(record).startsWith("_catalog/"),
+                        slot -> assertThat(slot).contains("log/").doesNotEndWith("/fence"));
     }
 
     private static void denyDeletes(StoreStep step) {

@@ -82,12 +82,26 @@ final class ResultText {
         }
     }
 
+    /** Goes on with CSV or JSON whose start another has printed. */
+    void printMore(ResultSet rows) throws SQLException {
+        try {
+            printRest(rows);
+            out.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void printLines(ResultSet rows) throws SQLException, IOException {
         if (format == OutputFormat.CSV && isAllText()) {
             printUpToNulls(rows);
         } else if (format == OutputFormat.CSV) {
             out.append(csv.header(false)).append('\n');
         }
+        printRest(rows);
+    }
+
+    private void printRest(ResultSet rows) throws SQLException, IOException {
         String nulls = nullsAsCsv();
         while (rows.next()) {
             String line = rows.getString(1);

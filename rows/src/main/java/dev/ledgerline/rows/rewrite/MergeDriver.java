@@ -6,6 +6,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.MergeKey;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Position;
@@ -172,6 +173,7 @@ final class MergeDriver {
                 .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
                 .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
                 .withOperation(operation)
+                .withMergeKey(work instanceof Work.Upsert upsert ? MergeKey.of(upsert.keys()) : null)
                 .withAuthor(options.author()));
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits and restores. */
 record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
-            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter&schemaVersion&byRow";
+            "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter&schemaVersion&byRow&mergeKey";
 
     record RestoreRequest(@Nullable Long version) {}
 
@@ -110,6 +110,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalNames("besideMerges"),
                 query.optionalNumber("schemaVersion"),
                 query.flag("byRow"),
+                query.optionalNames("mergeKey"),
                 ClientFeatures.sender(exchange));
     }
 

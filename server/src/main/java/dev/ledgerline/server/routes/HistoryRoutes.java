@@ -2,6 +2,7 @@ package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
@@ -28,6 +29,7 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
                         "GET /v1/tables/{table}/commits/{version}?end&skip&limit",
                         Role.READ,
                         this::readCommit),
+                Route.of("readEnded", "GET /v1/tables/{table}/commits/{version}/ended", Role.READ, this::readEnded),
                 Route.of("history", "GET /v1/tables/{table}/history?before&limit", Role.READ, this::history),
                 Route.of("changes", "GET /v1/tables/{table}/changes?from&to&wait", Role.READ, this::changes));
     }
@@ -47,6 +49,19 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
             } else {
                 ListingReply.sendUnframed(exchange, MediaTypes.JSON_LINES, actions);
             }
+        });
+    }
+
+    private void readEnded(Exchange exchange) {
+        long version = exchange.path().number("version");
+        PlanReply reply = new PlanReply(exchange, tables.ledger().planner(), false, null);
+        exchange.runIn(lanes.tasks(), () -> {
+            Table table = tables.open(exchange);
+            reply.send(reader -> table.readingEnded(version, view -> {
+                Listing.Source scan = reply.scan(table, view, null, view.definition(), new KeyRange(null, null));
+                reader.accept(ChargedSource.of(scan, view, tables.resources().cache()));
+                return view;
+            }));
         });
     }
 

@@ -1,0 +1,45 @@
+"""The feed of changed rows."""
+
+import tempfile
+
+import pyarrow as pa
+import rig
+
+import ledgerline
+
+
+class ChangedRowsTest(rig.Cluster):
+    def test_each_commit_shows_only_the_rows_that_it_changed(self) -> None:
+        rows = pa.table({"id": [1, 2, 3, 3, *range(10, 20)], "n": [0] * 14, "tags": [["a", None]] * 14})
+        for vectors in (False, True):
+            table = self.new_table(rows.schema)
+            if vectors:
+                self.command("alter", table.name, "--deletion-vectors")
+            first = table.append(rows)
+            with tempfile.NamedTemporaryFile("w", suffix=".csv") as source:
+                print("id,n\n1,7\n9,9", file=source, flush=True)
+                self.command("merge", table.name, "--source", source.name, "--on", "id")
+            self.command("update", table.name, "--set", "tags = ['b']", "--where", "id = 2")
+            self.command("delete", table.name, "--where", "id = 3")
+            self.command("optimize", table.name)
+
+            changed = table.changed_rows(first).read_all().to_pylist()
+            self.assertCountEqual(
+                [
+                    (row["id"], row["n"], row["tags"], row["_change_type"], row["_commit_version"] - first)
+                    for row in changed
+                ],
+                [
+                    (1, 0, ["a", None], "update_preimage", 1),
+                    (1, 7, ["a", None], "update_postimage", 1),
+                    (9, 9, None, "insert", 1),
+                    (2, 0, ["a", None], "update_preimage", 2),
+                    (2, 0, ["b"], "update_postimage", 2),
+                    *[(3, 0, ["a", None], "delete", 3)] * 2,
+                ],
+            )
+            self.assertEqual(
+                table.changed_rows(0, first).read_all().select(rows.column_names).to_pylist(), rows.to_pylist()
+            )
+            self.assertEqual(table.changed_rows(table.version()).read_all().num_rows, 0)
+            self.assertRaisesRegex(ledgerline.BadRequestError, "from 0 to", table.changed_rows, 99)

@@ -1,0 +1,40 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.api.MergeKey;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.AttributeSet;
+import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the {@link MergeKey} of the running statement: the target's columns in the equalities that join it with its source. */
+final class MatchedColumns {
+    private MatchedColumns() {}
+
+    static @Nullable List<String> find() {
+        return MergeKey.of(RunningStatement.find().stream()
+                .flatMap(statement -> Trees.nodes(statement.analyzed(), MergeRows.class).stream())
+                .flatMap(merge -> Trees.nodes(merge, Join.class).stream().limit(1))
+                .filter(join -> join.condition().isDefined())
+                .flatMap(join -> equated(join.condition().get(), join.left().outputSet()))
+                .distinct()
+                .toList());
+    }
+
+    private static Stream<String> equated(Expression condition, AttributeSet target) {
+        if (condition instanceof And both) {
+            return Stream.concat(equated(both.left(), target), equated(both.right(), target));
+        }
+        return (condition instanceof EqualTo || condition instanceof EqualNullSafe)
+                        && !condition.references().subsetOf(target)
+                ? Trees.list(condition.references().intersect(target).toSeq()).stream()
+                        .map(Attribute::name)
+                : Stream.empty();
+    }
+}
