@@ -66,6 +66,21 @@ class PythonPackageIT {
         }
     }
 
+    @Test
+    void thePackageInstallsFromAGitUrl() throws Exception {
+        assumeTrue(Files.isRegularFile(Path.of(PYTHON)), "PACKAGE_PYTHON does not name a Python");
+        String commit = "git init repository && cd repository && cp -R \"$0\" . && git add ."
+                + " && git -c user.name=test -c user.email=test@localhost commit --no-gpg-sign --no-verify -m package";
+        start("sh", "-c", commit, Path.of("../python").toAbsolutePath().toString())
+                .output();
+        python("pip install --no-index --no-deps --no-build-isolation --no-cache-dir --target site git+"
+                        + folder.resolve("repository").toUri() + "#subdirectory=python")
+                .output();
+        assertThat(start(PYTHON, "-c", "import ledgerline; print(ledgerline.__file__)")
+                        .output())
+                .contains(folder.resolve("site").toString());
+    }
+
     private Run python(String moduleAndArguments) throws IOException {
         return start(Stream.concat(Stream.of(PYTHON, "-m"), Stream.of(moduleAndArguments.split(" ", -1)))
                 .toArray(String[]::new));

@@ -107,6 +107,9 @@ public final class AppendRate {
             thread.join();
         }
         List<Long> waits = waitMillis.stream().sorted().toList();
+        if (waits.isEmpty()) {
+            throw new IllegalStateException("Nothing was committed. Is iceberg.appends set? Failures: " + failures);
+        }
         System.out.printf(
                 "%.1f commits a second, p50 %d ms, p99 %d ms. In all %d commits, and failures %s%n",
                 waits.size() * 2e9 / spanNanos,

@@ -19,13 +19,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stock writers append to one table on MinIO, while they and its sequencer are killed. */
+/**
+ * Stock writers append to one table on MinIO, while they and its sequencer are killed. The module's script {@code run}
+ * adds the Python package's writers, automatic packing and {@link OtherReaders}.
+ */
 class IngestTest {
     static final int EVENTS_PER_SECOND = 20;
 
     private static final int ROUNDS = Integer.getInteger("ingest.rounds", 2);
     private static final int PYTHON_WRITERS = Integer.getInteger("ingest.python", 2);
-    private static final int ROUND_SECONDS = 10;
+    private static final int PACKAGE_WRITERS = Integer.getInteger("ingest.package", 0);
+    private static final int ROUND_SECONDS = Integer.getInteger("ingest.roundSeconds", 10);
     private static final int START_SECONDS = 15;
     private static final int EVENTS = (START_SECONDS + ROUNDS * ROUND_SECONDS) * EVENTS_PER_SECOND;
     private static final String SEQUENCER = "sequencer";
@@ -53,6 +57,7 @@ class IngestTest {
     private final Random random = new Random(Long.getLong("ingest.seed", 1));
     private final Map<String, Program> coordinators = new TreeMap<>();
     private final Map<String, Program> writers = new TreeMap<>();
+    private final Map<String, Program> otherVictims = new TreeMap<>();
 
     @Test
     void exactlyTheEventsThatWereSentAreReadBack(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
@@ -62,6 +67,13 @@ class IngestTest {
         try (Site site = new Site(folder)) {
             Kafka kafka = new Kafka(site);
             startLedgerline(site);
+            Program worker = site.start("worker", ledgerline("worker"));
+            OtherReaders readers = OtherReaders.areWanted() ? new OtherReaders(site, urls(), EVENTS) : null;
+            if (readers != null) {
+                site.run(ledgerline("alter", "events", "--upkeep=auto"));
+                otherVictims.put("worker", worker);
+                otherVictims.put("stream", readers.stream());
+            }
             FutureTask<Boolean> feed = new FutureTask<>(() -> {
                 kafka.produce(EVENTS);
                 return true;
@@ -85,10 +97,13 @@ class IngestTest {
             });
             feed.get(1, TimeUnit.SECONDS);
 
-            assertThat(tally(site))
-                    .containsExactlyElementsOf(writers.keySet().stream()
-                            .map(source -> source + "," + EVENTS + "," + EVENTS)
-                            .toList());
+            List<String> sent = writers.keySet().stream()
+                    .map(source -> source + "," + EVENTS + "," + EVENTS)
+                    .toList();
+            assertThat(tally(site)).containsExactlyElementsOf(sent);
+            if (readers != null) {
+                readers.assertEachTallies(sent);
+            }
             site.await(
                     "the files' keys",
                     () -> get(site, TABLE + "/keys").path("filesWithoutKeys").asLong(-1) == 0);
@@ -117,7 +132,6 @@ class IngestTest {
                     .isPresent());
         }
         assertThat(site.send("PUT", anyCoordinator() + TABLE, DEFINITION)).isPresent();
-        site.start("worker", ledgerline("worker"));
     }
 
     private void startWriters(Site site, Kafka kafka) throws IOException {
@@ -137,22 +151,22 @@ class IngestTest {
         for (int i = 0; i < PYTHON_WRITERS; i++) {
             String catalog = new ObjectMapper().writeValueAsString(site.catalog(anyCoordinator()));
             String name = "python" + i;
-            writers.put(
-                    name,
-                    site.start(
-                            name,
-                            new ProcessBuilder(
-                                    "python3", "-B", "src/test/python/writer.py", name, "" + EVENTS, catalog)));
+            writers.put(name, site.start(name, Site.python("writer.py", name, "" + EVENTS, catalog)));
+        }
+        for (int i = 0; i < PACKAGE_WRITERS; i++) {
+            String name = "package" + i;
+            writers.put(name, site.start(name, Site.python("package_writer.py", name, "" + EVENTS, urls())));
         }
     }
 
     private void killEachOnce(Site site, Kafka kafka) throws Exception {
         List<String> victims = new ArrayList<>(writers.keySet());
+        victims.addAll(otherVictims.keySet());
         victims.add(SEQUENCER);
         Collections.shuffle(victims, random);
         for (String victim : victims) {
             long due =
-                    System.nanoTime() + random.nextLong(TimeUnit.SECONDS.toNanos(2 * ROUND_SECONDS) / victims.size());
+                    System.nanoTime() + random.nextLong(TimeUnit.SECONDS.toNanos(2L * ROUND_SECONDS) / victims.size());
             site.await("the next kill", () -> {
                 kafka.restartFailedTasks();
                 return System.nanoTime() - due >= 0;
@@ -160,7 +174,8 @@ class IngestTest {
             if (victim.equals(SEQUENCER)) {
                 site.await("a sequencer", () -> killSequencer(site));
             } else {
-                Objects.requireNonNull(writers.get(victim)).kill();
+                Objects.requireNonNull(writers.getOrDefault(victim, otherVictims.get(victim)))
+                        .kill();
             }
         }
     }
@@ -203,7 +218,11 @@ class IngestTest {
     private ProcessBuilder ledgerline(String... arguments) {
         ProcessBuilder command = new ProcessBuilder(Site.LAUNCHER);
         command.command().addAll(List.of(arguments));
-        command.command().add("--coordinator=http://" + String.join(",http://", coordinators.keySet()));
+        command.command().add("--coordinator=" + urls());
         return command;
+    }
+
+    private String urls() {
+        return "http://" + String.join(",http://", coordinators.keySet());
     }
 }

@@ -27,6 +27,9 @@ final class Program {
 
     /** {@link Process#onExit} would wait for whichever process has taken the id of one that has ended. */
     void kill() {
+        if (process.isAlive()) {
+            process.descendants().forEach(ProcessHandle::destroyForcibly);
+        }
         try {
             if (!process.destroyForcibly().waitFor(1, TimeUnit.MINUTES)) {
                 throw new IllegalStateException("Process " + process.pid() + " outlived its kill.");

@@ -72,6 +72,14 @@ final class Site implements AutoCloseable {
         return command;
     }
 
+    /** One of the tests' scripts, which may import the checkout's package. */
+    static ProcessBuilder python(String script, String... arguments) {
+        ProcessBuilder command = new ProcessBuilder("python3", "-B", "src/test/python/" + script);
+        command.environment().put("PYTHONPATH", "../../python/src");
+        command.command().addAll(List.of(arguments));
+        return command;
+    }
+
     Path file(String name) {
         return folder.resolve(name);
     }
@@ -132,6 +140,12 @@ final class Site implements AutoCloseable {
         Program program = new Program(connected(command), file(name + ".log"));
         programs.add(program);
         return program;
+    }
+
+    /** For good. */
+    void stop(Program program) {
+        programs.remove(program);
+        program.kill();
     }
 
     /** Returns what the program printed. It must succeed. */

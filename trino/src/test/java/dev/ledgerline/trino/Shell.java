@@ -1,0 +1,45 @@
+package dev.ledgerline.trino;
+
+import com.google.inject.Key;
+import dev.ledgerline.api.Json;
+import io.trino.server.PluginInstaller;
+import io.trino.spi.Plugin;
+import io.trino.testing.StandaloneQueryRunner;
+import io.trino.testing.TestingSession;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * One Trino node for the programs under {@code verification/}. Its arguments are the folder of plugins, and the classes
+ * of further ones. It answers each line {@code ["query", SQL]} with the first value, and ends with its input.
+ */
+public final class Shell {
+    private Shell() {}
+
+    public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+        // Trino replaces it with its log.
+        PrintStream out = System.out;
+        try (StandaloneQueryRunner trino = new StandaloneQueryRunner(
+                TestingSession.testSessionBuilder().build(),
+                server -> server.setBaseDataDir(Optional.of(Path.of(arguments[0]))))) {
+            trino.getCoordinator().getInstance(Key.get(PluginInstaller.class)).loadPlugins();
+            for (int i = 1; i < arguments.length; i++) {
+                trino.installPlugin(Class.forName(arguments[i])
+                        .asSubclass(Plugin.class)
+                        .getConstructor()
+                        .newInstance());
+            }
+            for (String line = IO.readln(); line != null; line = IO.readln()) {
+                String sql = Json.mapper().readValue(line, String[].class)[1];
+                out.println("answer: "
+                        + trino.execute(sql).getMaterializedRows().stream()
+                                .findFirst()
+                                .map(row -> row.getField(0))
+                                .orElse(""));
+            }
+        }
+        System.exit(0);
+    }
+}
