@@ -25,6 +25,7 @@ import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
+import dev.ledgerline.core.snapshot.RunSets;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +40,7 @@ public final class Leader {
     private final MergeTracker merges;
     private final Claims claims;
     private final Pins pins;
+    private final RunSets runSets;
 
     public Leader(TableLog table, Planner planner, BackgroundJobs jobs) {
         this.table = table;
@@ -47,6 +49,7 @@ public final class Leader {
         this.merges = new MergeTracker(table, planner, committer);
         this.claims = new Claims(table);
         this.pins = new Pins(table);
+        this.runSets = new RunSets(table.storage());
     }
 
     /** Begins a log that nobody else knows of yet. */
@@ -105,6 +108,10 @@ public final class Leader {
     }
 
     Pending<CommitResult> commit(CommitRequest request, @Nullable Findings findings) {
+        if (findings != null) {
+            TableState head = table.head().peek();
+            runSets.note(head.slot(), head.files());
+        }
         return committer.begin(request, null, findings);
     }
 

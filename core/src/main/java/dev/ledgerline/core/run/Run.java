@@ -103,6 +103,11 @@ public final class Run {
         return object(0).cached() != null;
     }
 
+    /** Whether it is small, and the local disk has its paths. */
+    public boolean isSmallAndKept() {
+        return Runs.isSmall(ref) && isRemote() && object(0).isKept();
+    }
+
     void visitFooter(int part, Extents.Stretches visitor) {
         if (hasManifest()) {
             visitor.accept(

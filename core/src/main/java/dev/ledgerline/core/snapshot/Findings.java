@@ -14,16 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param adds their rows, dead ones included, that hold a path that the change adds
  * @param removes the same for the paths that it removes
  * @param askedForRemoves null if they are those that were asked for the adds
+ * @param alsoAsked more runs that were searched for both
  */
 public record Findings(
         @Tag("q") List<RunId> asked,
         @Tag("a") List<Rows> adds,
         @Tag("r") List<Rows> removes,
-        @Tag("p") @Nullable List<RunId> askedForRemoves) {
+        @Tag("p") @Nullable List<RunId> askedForRemoves,
+        @Tag("s") @Nullable AllBut alsoAsked) {
     private static final int BYTES_PER_RUN = 48;
 
+    /** The runs that have this digest in {@link RunSets}, without some. */
+    public record AllBut(@Tag("d") String digest, @Tag("x") List<RunId> except) {}
+
     public static Findings of(FoundRows adds, FoundRows removes) {
-        return new Findings(adds.asked(), adds.rows(), removes.rows(), removes.asked());
+        return new Findings(adds.asked(), adds.rows(), removes.rows(), removes.asked(), null);
     }
 
     public FoundRows ofRemoves() {
@@ -32,7 +37,10 @@ public record Findings(
 
     /** About its size when it is sent. */
     public long bytes() {
-        return (long) BYTES_PER_RUN * (asked.size() + (askedForRemoves == null ? 0 : askedForRemoves.size()))
+        return (long) BYTES_PER_RUN
+                        * (asked.size()
+                                + (askedForRemoves == null ? 0 : askedForRemoves.size())
+                                + (alsoAsked == null ? 0 : alsoAsked.except.size()))
                 + Stream.concat(adds.stream(), removes.stream())
                         .mapToLong(some -> BYTES_PER_RUN + some.rows().serializedSizeInBytes())
                         .sum();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -147,7 +148,7 @@ public final class PathSet {
     }
 
     /** Takes {@code rows} to be all that {@code targets} hold of these paths. */
-    void assume(Set<RunId> targets, List<Rows> rows) {
+    void assume(Predicate<RunId> targets, List<Rows> rows) {
         if (size > 0) {
             asked.addIds(targets);
             rows.forEach(some -> found.put(some.run(), some.rows()));
@@ -187,7 +188,9 @@ public final class PathSet {
     }
 
     private List<RunRef> candidates(List<RunRef> targets) {
-        return size == 0 || size > FEW_KEYS ? targets : storage.runs().thatMayHold(targets, this::fewKeys);
+        return size == 0 || size > FEW_KEYS
+                ? targets
+                : asked.notGiven(storage.runs().thatMayHold(targets, this::fewKeys));
     }
 
     private List<RunRef> unasked(List<RunRef> targets) {

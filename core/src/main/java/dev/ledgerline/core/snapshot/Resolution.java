@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -64,16 +65,29 @@ public final class Resolution {
     /** Does the look-ups in {@code runs}, for {@link #assume} elsewhere. */
     public Findings findIn(List<RunRef> runs) {
         onBoth(paths -> paths.search(runs));
-        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound(), null);
+        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound(), null, null);
+    }
+
+    /** The same for {@code runs} that have a short {@code name}. */
+    public Findings findIn(List<RunRef> runs, Findings.AllBut name) {
+        onBoth(paths -> paths.search(runs));
+        return new Findings(List.of(), adds.rowsFound(), removes.rowsFound(), null, name);
     }
 
     /** Spares the look-ups that have been done for the same change. */
     public void assume(Findings findings) {
-        Set<RunId> asked = Set.copyOf(findings.asked());
-        adds.assume(asked, findings.adds());
-        removes.assume(
-                findings.askedForRemoves() == null ? asked : Set.copyOf(findings.askedForRemoves()),
-                findings.removes());
+        Predicate<RunId> also = run -> false;
+        Findings.AllBut named = findings.alsoAsked();
+        if (named != null) {
+            Set<RunId> all = RunSets.find(storage, named.digest());
+            if (all == null) {
+                return;
+            }
+            Set<RunId> except = Set.copyOf(named.except());
+            also = run -> all.contains(run) && !except.contains(run);
+        }
+        adds.assume(also.or(Set.copyOf(findings.asked())::contains), findings.adds());
+        removes.assume(also.or(Set.copyOf(findings.ofRemoves().asked())::contains), findings.removes());
     }
 
     /** Two passes over many paths run at once if there is memory for both. */

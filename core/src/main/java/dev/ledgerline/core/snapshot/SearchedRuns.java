@@ -5,6 +5,8 @@ import dev.ledgerline.core.run.RunRef;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of runs that is cheap to compare with a snapshot's. One snapshot mostly differs from the last by a few runs at
@@ -12,7 +14,7 @@ import java.util.Set;
  */
 final class SearchedRuns {
     private final Set<RunId> earlier = new HashSet<>();
-    private Set<RunId> given = Set.of();
+    private @Nullable Predicate<RunId> given;
     private List<RunRef> latest = List.of();
 
     /** Adds {@code runs}, which must never change. */
@@ -22,9 +24,16 @@ final class SearchedRuns {
     }
 
     /** Adds {@code runs}, which must never change. They are not copied, since hundreds of commits hold theirs while they wait. */
-    void addIds(Set<RunId> runs) {
-        earlier.addAll(given);
-        given = runs;
+    void addIds(Predicate<RunId> runs) {
+        given = given == null ? runs : given.or(runs);
+    }
+
+    /** Without those of {@link #addIds}, which mostly leaves a few. */
+    List<RunRef> notGiven(List<RunRef> runs) {
+        Predicate<RunId> known = given;
+        return known == null
+                ? runs
+                : runs.stream().filter(run -> !known.test(run.id())).toList();
     }
 
     boolean contains(RunId run) {
@@ -36,7 +45,7 @@ final class SearchedRuns {
     List<RunRef> notAmong(List<RunRef> runs) {
         int shared = sharedStart(runs);
         List<RunRef> rest = runs.subList(shared, runs.size());
-        if (rest.isEmpty() || (shared == latest.size() && earlier.isEmpty() && given.isEmpty())) {
+        if (rest.isEmpty() || (shared == latest.size() && earlier.isEmpty() && given == null)) {
             return rest;
         }
         setAside(shared);
@@ -44,7 +53,7 @@ final class SearchedRuns {
     }
 
     private boolean isSetAside(RunId run) {
-        return given.contains(run) || earlier.contains(run);
+        return (given != null && given.test(run)) || earlier.contains(run);
     }
 
     private void setAside(int from) {

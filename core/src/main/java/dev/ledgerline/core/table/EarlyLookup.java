@@ -6,11 +6,14 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Findings;
 import dev.ledgerline.core.snapshot.Resolution;
+import dev.ledgerline.core.snapshot.RunSets;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,15 +32,17 @@ final class EarlyLookup {
 
     private final TableLog table;
     private final Storage storage;
+    private final RunSets sets;
     private final Predicate<RunId> isAtHand;
     private volatile @Nullable AtHand atHand;
 
-    private record AtHand(long slot, List<RunRef> runs) {}
+    private record AtHand(long slot, List<RunRef> runs, Findings.AllBut name) {}
 
     EarlyLookup(TableLog table, Predicate<RunId> isAtHand) {
         this.table = table;
         this.storage = table.storage();
         this.isAtHand = isAtHand;
+        this.sets = new RunSets(storage);
     }
 
     /** Asks only the runs that are at hand, so that a coordinator with a cold disk delays no commit. */
@@ -48,7 +53,8 @@ final class EarlyLookup {
             return null;
         }
         try {
-            Findings findings = new Resolution(storage, change).findIn(runsAtHand(state));
+            AtHand asked = runsAtHand(state);
+            Findings findings = new Resolution(storage, change).findIn(asked.runs, asked.name);
             return findings.bytes() <= MAX_BYTES ? findings : null;
         } catch (LedgerlineException e) {
             LOG.debug("Leaving the look-ups to the sequencer: {}", e.detail());
@@ -57,16 +63,20 @@ final class EarlyLookup {
     }
 
     /** A busy table has a long tail to pass over, and many commits for each slot. */
-    private List<RunRef> runsAtHand(TableState state) {
+    private AtHand runsAtHand(TableState state) {
         AtHand known = atHand;
         if (known == null || known.slot != state.slot()) {
+            RunSets.Stored stored = sets.note(state.slot(), state.files());
+            // A merge's results are on the disk long before they are known as live runs.
+            Map<Boolean, List<RunRef>> near = stored.runs().stream()
+                    .collect(Collectors.partitioningBy(run ->
+                            isAtHand.test(run.id()) || storage.runs().open(run).isSmallAndKept()));
+            List<RunId> except =
+                    near.getOrDefault(false, List.of()).stream().map(RunRef::id).toList();
             known = new AtHand(
-                    state.slot(),
-                    state.files().refs().stream()
-                            .filter(run -> !run.isInline() && isAtHand.test(run.id()))
-                            .toList());
+                    state.slot(), near.getOrDefault(true, List.of()), new Findings.AllBut(stored.digest(), except));
             atHand = known;
         }
-        return known.runs;
+        return known;
     }
 }
