@@ -99,6 +99,26 @@ class PathSetTest {
                 .containsExactly(0);
     }
 
+    @ParameterizedTest(name = "digest known: {0}")
+    @ValueSource(booleans = {true, false})
+    void runsThatADigestNamesAreNotAskedAgainButForItsExceptions(boolean isKnown) {
+        add(paths(0, 50));
+        add(paths(50, 100));
+        RunRef unasked = snapshot.refs().get(0);
+        List<RunRef> asked = snapshot.refs().subList(1, snapshot.runs().size());
+        Change change = new Change(List.of(write(paths(0, 120))), List.of(), true, 0);
+        String digest = new RunSets(storage).note(1, snapshot).digest();
+        Findings findings = new Resolution(storage, change)
+                .findIn(asked, new Findings.AllBut(isKnown ? digest : "unknown", List.of(unasked.id())));
+        Resolution resolution = new Resolution(storage, change);
+
+        resolution.assume(findings);
+
+        assertThat(resolution.probesLeft(snapshot))
+                .isEqualTo(120L * (isKnown ? 1 : snapshot.runs().size()));
+        assertKills(resolution, change);
+    }
+
     @Test
     void aCompactionIsNotReadIfItsInputsHeldNothing() {
         add(paths(0, 5_000));
