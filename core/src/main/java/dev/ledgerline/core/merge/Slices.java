@@ -22,6 +22,7 @@ final class Slices {
 
     private static final long LEAST_BYTES_EACH = 16 << 20;
     private static final int SAMPLES = 256;
+    private static final int ROW_STRIDE = 99;
 
     private Slices() {}
 
@@ -51,13 +52,13 @@ final class Slices {
         return slices;
     }
 
-    /** Ever later rows of ever later runs, which suits runs that overlap as well as runs that follow each other. */
+    /** Runs and rows are taken at different strides, which suits runs that overlap as well as runs that follow each other. */
     private static List<byte[]> sample(Storage storage, List<RunRef> runs) {
         return IntStream.range(0, SAMPLES)
                 .mapToObj(i -> {
                     Run run = storage.runs().open(runs.get(i * runs.size() / SAMPLES));
                     EntryCursor entry = run.entries();
-                    entry.seek((int) ((long) i * run.rows() / SAMPLES));
+                    entry.seek((int) ((long) (i * ROW_STRIDE % SAMPLES) * run.rows() / SAMPLES));
                     return Arrays.copyOf(entry.pathBytes(), entry.pathLength());
                 })
                 .sorted(Arrays::compareUnsigned)
