@@ -47,6 +47,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- Otherwise Spark's older one would go into the connector's bundle. -->
+      <dependency>
+        <groupId>org.roaringbitmap</groupId>
+        <artifactId>RoaringBitmap</artifactId>
+        <version>1.6.30</version>
+      </dependency>
       <dependency>
         <groupId>com.fasterxml.jackson</groupId>
         <artifactId>jackson-bom</artifactId>

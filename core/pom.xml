@@ -26,7 +26,6 @@
     <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
-      <version>1.6.30</version>
     </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>

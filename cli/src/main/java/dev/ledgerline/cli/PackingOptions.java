@@ -1,6 +1,7 @@
 package dev.ledgerline.cli;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.api.schema.UpkeepSettings;
 import dev.ledgerline.command.ByteSize;
 import java.util.HashMap;
@@ -30,6 +31,12 @@ final class PackingOptions {
             description = "The size of packed files (128MiB).")
     private @Nullable Long targetBytes;
 
+    @Option(
+            names = "--deletion-vectors",
+            negatable = true,
+            description = "Whether changes mark rows as deleted instead of rewriting their files (no).")
+    private @Nullable Boolean deletionVectors;
+
     /** The properties to set, and with a null value those to remove. */
     Map<String, @Nullable String> properties() {
         Map<String, @Nullable String> properties = new HashMap<>();
@@ -45,6 +52,9 @@ final class PackingOptions {
         }
         if (targetBytes != null) {
             properties.put(UpkeepSettings.TARGET_FILE_SIZE, targetBytes.toString());
+        }
+        if (deletionVectors != null) {
+            properties.put(TableProperties.DELETION_VECTORS, deletionVectors ? "true" : null);
         }
         return properties;
     }

@@ -36,7 +36,8 @@ final class Definitions {
 
     /** Those that are properties to Ledgerline too. */
     private static final List<String> OWN = Stream.concat(
-                    Stream.of(TableProperties.ISOLATION), UpkeepSettings.PROPERTIES.stream())
+                    Stream.of(TableProperties.ISOLATION, TableProperties.DELETION_VECTORS),
+                    UpkeepSettings.PROPERTIES.stream())
             .toList();
 
     /** Shown with the properties, for a job to state as its {@code readVersion}. */
@@ -240,7 +241,7 @@ final class Definitions {
         String remedy = change instanceof TableChange.UpdateColumnType ? " Cast new values to the column's type." : "";
         return LedgerlineException.badRequest(
                 "ALTER TABLE can add a column or field at the end, rename, drop or widen one, and set the retention, the"
-                        + " isolation, upkeep, clusterBy, targetFileSize, indexColumns or keyColumns. A MERGE can add whole"
+                        + " isolation, deletionVectors, upkeep, clusterBy, targetFileSize, indexColumns or keyColumns. A MERGE can add whole"
                         + " columns. Ledgerline cannot do this "
                         + change.getClass().getSimpleName() + column + "." + remedy);
     }

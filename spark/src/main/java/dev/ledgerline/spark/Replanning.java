@@ -6,7 +6,7 @@ import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
-import org.apache.spark.sql.catalyst.plans.logical.ReplaceData;
+import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -39,7 +39,7 @@ final class Replanning extends Rule<LogicalPlan> {
                 && scan.scan() instanceof PlanScan) {
             return new DeleteFromTable(scan, delete.condition());
         }
-        return Trees.nodes(plan, ReplaceData.class).stream()
+        return Trees.nodes(plan, RowLevelWrite.class).stream()
                 .flatMap(
                         write -> write.operation() instanceof Rewrite rewrite ? rewrite.takeFixedPlan().stream() : null)
                 .findFirst()

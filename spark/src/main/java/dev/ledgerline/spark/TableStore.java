@@ -8,6 +8,7 @@ import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
@@ -142,7 +143,11 @@ final class TableStore {
             for (RunRef run :
                     Change.concat(tasks.stream().map(Handle::change).toList()).adds()) {
                 for (EntryCursor entries = runs.open(run).entries(); entries.advance(); ) {
-                    action.accept(entries.path());
+                    // An add with a deletion vector names one of the table's live files, which must outlast a failed
+                    // commit.
+                    if (!RowBatch.hasVector(entries.flags())) {
+                        action.accept(entries.path());
+                    }
                 }
             }
         };

@@ -70,9 +70,7 @@ public final class TableProperties {
                         .formatted(flag, flag.equals(ICEBERG_APPENDS) ? "lower case" : "just these letters"));
             }
         }
-        if (name.equals(DELETION_VECTORS)) {
-            throw LedgerlineException.badRequest("This release has no deletion vectors.");
-        }
+
         if (name.equalsIgnoreCase(ISOLATION)
                 && !(name.equals(ISOLATION) && (value.equals(MergeRequest.SERIALIZABLE) || value.equals("default")))) {
             throw LedgerlineException.badRequest(

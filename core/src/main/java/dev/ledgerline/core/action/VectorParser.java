@@ -9,7 +9,6 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.run.StreamId;
 import java.io.IOException;
-import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads and checks the {@code deletionVector} of an add. */
@@ -52,32 +51,12 @@ final class VectorParser {
             throw refusal(String.valueOf(e.getMessage()));
         }
         LongVector records = rows.longs(StreamId.NUM_RECORDS);
-        if (!isSound(deleted)) {
-            throw refusal("its bitmap is malformed or empty, or has a position past 2^31");
-        } else if (deleted.getLongCardinality() != vector.cardinality()) {
+        if (deleted.getLongCardinality() != vector.cardinality()) {
             throw refusal("its cardinality is not the number of its rows");
         } else if (!records.isPresent(row) || deleted.last() >= records.get(row)) {
             throw refusal("the file's numRecords, which must count deleted rows too, is missing or too low");
         }
         StoredVectors.set(rows, row, vector);
-    }
-
-    /** The library believes the order and the counts that it reads. */
-    private static boolean isSound(RoaringBitmap rows) {
-        long count = 0;
-        int last = -1;
-        try {
-            for (IntIterator each = rows.getIntIterator(); each.hasNext(); count++) {
-                int row = each.next();
-                if (row <= last) {
-                    return false;
-                }
-                last = row;
-            }
-        } catch (IndexOutOfBoundsException emptyContainer) {
-            return false;
-        }
-        return count > 0 && count == rows.getLongCardinality();
     }
 
     private static LedgerlineException refusal(String fault) {
