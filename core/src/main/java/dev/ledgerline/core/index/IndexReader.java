@@ -25,8 +25,6 @@ public final class IndexReader {
     /** A search that reads more, as of a long list, reads them in sequence. */
     private static final int MOST_CACHED_BRANCHES = 8;
 
-    private static final int FEWEST_SCREENED = 16;
-
     private record BranchKey(long nonce, long address) {}
 
     private final @Nullable Cache branches;
@@ -58,7 +56,7 @@ public final class IndexReader {
         passed = passed.length < hulls.size() ? new int[hulls.size()] : passed;
         Pages found = new Pages();
         for (int i = 0, count = hulls.select(sieve, passed); i < count; i++) {
-            found.add(index.head.rootAddresses.get(passed[i]), hulls.within(passed[i], sieve), 0);
+            found.add(index.head.rootAddresses.get(passed[i]), hulls.within(passed[i], sieve));
         }
         return found;
     }
@@ -110,12 +108,8 @@ public final class IndexReader {
 
     private void searchBranch(ByteSource page, PackedIntervals hulls, long address, Sieve sieve, Pages leaves) {
         PackedNumbers offsets = openBranch(page, hulls);
-        PackedNumbers fronts = page.remaining() == 0 ? null : PackedNumbers.readFrom(page, hulls.size());
         for (int i = 0, count = hulls.select(sieve, passed); i < count; i++) {
-            leaves.add(
-                    leafAddress(address, offsets, passed[i]),
-                    hulls.within(passed[i], sieve),
-                    fronts == null ? 0 : fronts.get(passed[i]));
+            leaves.add(leafAddress(address, offsets, passed[i]), hulls.within(passed[i], sieve));
         }
     }
 
@@ -132,7 +126,7 @@ public final class IndexReader {
 
     /** The files, dead or alive, that pass in these leaves or have no bounds, and that pass the tests too. */
     public @Nullable Matches search(
-            ColumnIndex index, Pages candidates, List<PartitionTest> tests, Matches.Room room, Runnable betweenSlices) {
+            ColumnIndex index, Pages leaves, List<PartitionTest> tests, Matches.Room room, Runnable betweenSlices) {
         Matches matches = new Matches(index, room);
         PackedIntervals keys = keysOf(index);
         int columns = index.head.partitions.size();
@@ -141,9 +135,6 @@ public final class IndexReader {
             matches.addUnbounded(leaf, found, open(page));
         }
         try {
-            Pages leaves = candidates.count() > FEWEST_SCREENED && index.isLocal()
-                    ? screen(index, candidates, betweenSlices)
-                    : candidates;
             pages.read(index.head.pieces, leaves.addresses, 0, leaves.count(), (i, page) -> {
                 if (i % LEAVES_PER_SLICE == LEAVES_PER_SLICE - 1) {
                     betweenSlices.run();
@@ -157,31 +148,6 @@ public final class IndexReader {
             index.noteDamage(damage);
             return null;
         }
-    }
-
-    /** Most leaves of a long list have none of its values, which a fifth of their bytes shows. It stops looking once most have. */
-    private Pages screen(ColumnIndex index, Pages leaves, Runnable betweenSlices) {
-        Pages kept = new Pages();
-        int credit = FEWEST_SCREENED;
-        for (int i = 0; i < leaves.count(); i++) {
-            if (i % LEAVES_PER_SLICE == LEAVES_PER_SLICE - 1) {
-                betweenSlices.run();
-            }
-            ByteSource front = credit > 0 && leaves.fronts[i] != 0 && !PageReader.isAmidOthers(leaves, i)
-                    ? pages.readFront(index.head.pieces, leaves.addresses[i], leaves.fronts[i])
-                    : null;
-            if (front != null
-                    && keysOf(index)
-                                    .open(front, front.readCount(Leaf.MOST_ENTRIES))
-                                    .select(leaves.sieves[i], passed)
-                            == 0) {
-                credit++;
-            } else {
-                credit -= front == null ? 0 : 1;
-                kept.add(leaves.addresses[i], leaves.sieves[i], 0);
-            }
-        }
-        return kept;
     }
 
     /** A page that is held in an array of its own, with a source's slack. */

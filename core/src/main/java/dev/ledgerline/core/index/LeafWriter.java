@@ -12,9 +12,6 @@ final class LeafWriter {
     /** Those of the last leaf. */
     final Intervals keys;
 
-    /** Where they end in the sink. */
-    int keysEnd;
-
     final boolean withEntries;
 
     private final long[] rows = new long[Leaf.MOST_ENTRIES];
@@ -43,7 +40,6 @@ final class LeafWriter {
         }
         out.writeVarint(count);
         keys.pack(out);
-        keysEnd = out.size;
         BitPacking.write(rows, count, out);
         for (int column = 0; column < records.partitionColumns; column++) {
             for (int i = 0; i < count; i++) {

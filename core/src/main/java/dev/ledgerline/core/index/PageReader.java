@@ -8,7 +8,6 @@ import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Reads pages, neighbours together, and checks their sums. For one thread. */
 final class PageReader {
@@ -46,24 +45,6 @@ final class PageReader {
             readNeighbours(pieces, addresses, first, end, visitor);
             first = end;
         }
-    }
-
-    /** Reads only a leaf's {@linkplain Pages#fronts front}. Null if that is not sound, and else valid until the next read. */
-    @Nullable
-    ByteSource readFront(Pieces pieces, long address, long front) {
-        int length = Pages.lengthOfFront(front);
-        buffer.reserve(length + ByteSource.SLACK_BYTES);
-        pieces.read(Pages.pieceOf(address), Pages.offsetOf(address), buffer.bytes, length, fromStore);
-        return Pages.front(buffer.bytes, 0, length) == front ? page.wrap(buffer.bytes, 0, length) : null;
-    }
-
-    /** Whether one read would bring this page with those before and after it. */
-    static boolean isAmidOthers(Pages pages, int number) {
-        long[] all = pages.addresses;
-        return number > 0
-                && number < pages.count() - 1
-                && isNear(all[number - 1], all[number - 1], all[number])
-                && isNear(all[number - 1], all[number], all[number + 1]);
     }
 
     private static boolean isNear(long first, long last, long next) {

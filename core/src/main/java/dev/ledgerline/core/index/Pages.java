@@ -10,10 +10,6 @@ public final class Pages {
 
     long[] addresses = new long[4];
     Sieve[] sieves = new Sieve[4];
-
-    /** For a leaf, the length and the checksum of its intervals, with which it starts. Zero if no branch gives them. */
-    long[] fronts = new long[4];
-
     private int count;
 
     /** Where a page lies, in one number. The length includes its checksum. */
@@ -37,22 +33,12 @@ public final class Pages {
         return offsetOf(address) + lengthOf(address);
     }
 
-    static long front(byte[] leaf, int start, int length) {
-        return (long) length << Integer.SIZE | Integer.toUnsignedLong(Pieces.checksum(leaf, start, length));
-    }
-
-    static int lengthOfFront(long front) {
-        return (int) (front >>> Integer.SIZE);
-    }
-
-    void add(long address, Sieve sieve, long front) {
+    void add(long address, Sieve sieve) {
         if (count == addresses.length) {
             addresses = Arrays.copyOf(addresses, 2 * count);
             sieves = Arrays.copyOf(sieves, 2 * count);
-            fronts = Arrays.copyOf(fronts, 2 * count);
         }
         addresses[count] = address;
-        fronts[count] = front;
         sieves[count++] = sieve;
     }
 

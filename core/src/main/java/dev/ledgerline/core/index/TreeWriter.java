@@ -26,7 +26,6 @@ final class TreeWriter {
     final LeafWriter leaves;
     private final Intervals leafHulls;
     private final long[] leafAddresses = new long[MOST_LEAVES_OF_BRANCH];
-    private final long[] leafFronts = new long[MOST_LEAVES_OF_BRANCH];
     private final List<byte[]> waitingBranches = new ArrayList<>();
     private final Intervals branchHulls;
     private final LongStream.Builder branchAddresses = LongStream.builder();
@@ -45,9 +44,7 @@ final class TreeWriter {
                 endBranch();
                 betweenSlices.run();
             }
-            int start = pieces.out.size;
             from += leaves.write(records, order, from, pieces.out);
-            leafFronts[leafHulls.size()] = Pages.front(pieces.out.bytes, start, leaves.keysEnd - start);
             leafAddresses[leafHulls.size()] = pieces.endPage();
             leafHulls.addHull(leaves.keys);
         }
@@ -66,7 +63,6 @@ final class TreeWriter {
         branch.writeVarint(count);
         leafHulls.pack(branch);
         BitPacking.write(offsets, offsets.length, branch);
-        BitPacking.write(leafFronts, count, branch);
         waitingBranches.add(Arrays.copyOf(branch.bytes, branch.size));
         waitingBytes += branch.size;
         branchHulls.addHull(leafHulls);

@@ -248,30 +248,6 @@ class IndexTreeTest {
     }
 
     @Test
-    void aLongListReadsOnlyTheIntervalsOfLeavesWithoutAMatchAndChecksThem() {
-        write(60_000, Paths.DATED, () -> {
-            long id = 2 * random.nextLong(IDS / 2);
-            return new long[] {id, id};
-        });
-        ColumnIndex index = build();
-        String odd = LongStream.range(0, 30)
-                .mapToObj(i -> keys.literal(IDS / 30 * i | 1))
-                .collect(Collectors.joining(",", "k IN (", ")"));
-        long leaf = leaves(index, odd).addresses[0];
-        String piece = index.objectNames().get(1);
-        byte[] bytes = home.read(piece);
-
-        bytes[Pages.endOf(leaf) - 100] ^= 1;
-        replace(piece, bytes);
-        assertThat(entries(index, odd, null)).isEmpty();
-
-        bytes[Pages.offsetOf(leaf) + 100] ^= 1;
-        replace(piece, bytes);
-        assertThat(search(index, odd, List.of(), 0)).isNull();
-        assertThat(index.isDamaged()).isTrue();
-    }
-
-    @Test
     void theRunSuppliesTheEntriesOfLeavesThatAreLostAfterTheSearch() {
         write(17_000, Paths.DATED, this::narrow);
         ColumnIndex index = build();
