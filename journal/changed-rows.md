@@ -27,3 +27,13 @@ unchanged row is sorted.
 ## Spark
 
 A stream may not sort or use windows, and a shuffle would tax every append. So one task compares a commit, in Spark's spilling sorter. A rewrite of many gigabytes is slow there.
+
+## What it costs
+
+The command, on a directory and a busy machine, one run each, with 2M rows of four columns in four files:
+
+| | seconds |
+| --- | --- |
+| a merge of 500 rows that rewrote all four files | 1.9 |
+| the append of all rows, as CSV | 6.4 |
+| `query` of the same rows | 5.6 |
