@@ -57,8 +57,12 @@ class PythonPackageIT {
         assertThat(folder.resolve("site/ledgerline/py.typed")).exists();
 
         List<Run> suites = new ArrayList<>();
-        for (String tests :
-                List.of("test_table", "test_keys", "test_crc32c test_stores.DirectoryTest", "test_stores.S3Test")) {
+        for (String tests : List.of(
+                "test_table",
+                "test_keys",
+                "test_vectors test_changed_rows",
+                "test_crc32c test_stores.DirectoryTest",
+                "test_stores.S3Test")) {
             suites.add(python("unittest " + tests));
         }
         for (Run suite : suites) {

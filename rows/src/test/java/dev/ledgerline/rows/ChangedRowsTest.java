@@ -42,7 +42,7 @@ class ChangedRowsTest {
     }
 
     @ParameterizedTest(name = "deletion vectors: {0}")
-    @ValueSource(booleans = {false})
+    @ValueSource(booleans = {false, true})
     void eachKindOfCommitShowsOnlyTheRowsThatItChanged(boolean vectors) {
         create(vectors);
         cluster.append("t", "id,n\n1,0\n2,0\n3,0\n3,0\n4,\n5,0\n6,0\n7,0\n8,0\n");
@@ -68,7 +68,7 @@ class ChangedRowsTest {
     }
 
     @ParameterizedTest(name = "deletion vectors: {0}")
-    @ValueSource(booleans = {false})
+    @ValueSource(booleans = {false, true})
     void aReplayInItsOrderGivesTheTablesRows(boolean vectors) {
         create(vectors);
         Random random = new Random(5);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest extends OnSpark {
     @ParameterizedTest(name = "deletion vectors: {0}")
-    @ValueSource(booleans = {false})
+    @ValueSource(booleans = {false, true})
     void aRangeShowsWhatEachStatementChanged(boolean vectors) {
         String table = "ledger.feed_" + vectors;
         sql("CREATE TABLE " + table + " (p INT, id BIGINT, m MAP<STRING, ARRAY<INT>>) PARTITIONED BY (p)"
