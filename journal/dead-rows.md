@@ -11,7 +11,7 @@ ledgerline bench drive --writers 3000 --commit-rate 500 --plan-rate 2 --hour-rat
 
 Each run had a new coordinator on four cores, a fresh copy of the table in memory, and the indexes of an earlier run on disk. The load had six other cores.
 **The machine was shared and slow**: a fixed loop took from 19 to 46 ms of CPU time from one sample to the next, and within one run the same load needed 2.7 cores and then 0.7.
-So the counts below mean more than the waits, and no wait compares with [those without dead rows](../docs/performance.md#table-size). Loads were counted by a line of logging that is not in the product.
+So the counts below mean more than the waits, and no wait compares with [those without dead rows](earlier-figures.md#table-size). Loads were counted by a line of logging that is not in the product.
 
 ## The problem
 

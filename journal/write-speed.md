@@ -120,7 +120,7 @@ commits took 26%, and looking their paths up 19%. Compaction is not what limits 
 ## Release 0.1 against `66d9283`
 
 The job for 45 s around the merge, and `bench commits --warm-up 45s --duration 20s`. Dated runs alternated; the others ran
-[at once](../docs/benchmarks.md#comparing-two-commits) on the busy machine, so compare only within a row. The newer commit is `681d2d7` for dated paths, `96e8119` for flat ones, and `d09c55f` with that change for hashed ones.
+[at once](../verification/bench/README.md#comparing-two-commits) on the busy machine, so compare only within a row. The newer commit is `681d2d7` for dated paths, `96e8119` for flat ones, and `d09c55f` with that change for hashed ones.
 
 | | layout | `66d9283` | newer |
 | --- | --- | --- | --- |
