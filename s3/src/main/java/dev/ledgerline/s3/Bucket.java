@@ -1,5 +1,7 @@
 package dev.ledgerline.s3;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.runtime.Platform;
@@ -10,12 +12,15 @@ import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,12 +30,9 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -50,6 +52,8 @@ final class Bucket {
 
     private static final long LARGEST_PUT_BYTES = 5_000_000_000L;
     private static final int BYTES_PER_KEY = 400;
+    private static final int MOST_SIGNED_READS = 128;
+    private static final Duration SIGN_AGAIN_AFTER = Duration.ofSeconds(5);
 
     /** User metadata that tells one call's write from another's, even when their bytes are equal. */
     private static final String WRITE_TOKEN = "ledgerline-write";
@@ -64,6 +68,14 @@ final class Bucket {
         }
     }
 
+    private record Wanted(String key, @Nullable String range) {}
+
+    private final Cache<Wanted, SignedRead> signedReads = Caffeine.newBuilder()
+            .maximumSize(MOST_SIGNED_READS)
+            .expireAfterWrite(SIGN_AGAIN_AFTER)
+            .executor(Runnable::run)
+            .build();
+    private final ScheduledExecutorService timer;
     private final S3Client client;
     private final String name;
     private final StagedPut staged;
@@ -73,6 +85,10 @@ final class Bucket {
     Bucket(S3Client client, String name, Platform platform) {
         this.deleteBudget = new DeleteBudget(platform);
         this.client = client;
+        this.timer = client.serviceClientConfiguration()
+                .overrideConfiguration()
+                .scheduledExecutorService()
+                .orElseThrow();
         this.name = name;
         this.staged = new StagedPut(client, name);
     }
@@ -214,7 +230,7 @@ final class Bucket {
     }
 
     private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> wholeRead(String key, Body.Reader<T> reader) {
-        return read(GetObjectRequest.builder().key(key), (reply, stream) -> reader.read(Body.whole(reply, stream)));
+        return read(new Wanted(key, null), (reply, stream) -> reader.read(Body.whole(reply, stream)));
     }
 
     /**
@@ -223,8 +239,7 @@ final class Bucket {
      * @throws CorruptException if the object is missing, or ends before the range begins
      */
     <T> T getRange(String key, long offset, long length, Body.Reader<T> reader) {
-        GetObjectRequest.Builder request =
-                GetObjectRequest.builder().key(key).range("bytes=" + offset + "-" + (offset + length - 1));
+        Wanted request = new Wanted(key, "bytes=" + offset + "-" + (offset + length - 1));
         try {
             return new Attempts("read", location(key), length)
                     .run(read(request, (reply, stream) -> reader.read(Body.range(reply, stream, offset, length))))
@@ -344,20 +359,37 @@ final class Bucket {
                 && code.equals(refusal.awsErrorDetails().errorCode());
     }
 
-    /** A 404 for a missing bucket, or from something that is no S3 server, must not pass for an absent object. */
-    private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> read(
-            GetObjectRequest.Builder request, ResponseTransformer<GetObjectResponse, T> reader) {
+    private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> read(Wanted wanted, Body.ReplyReader<T> reader) {
         return timeout -> {
-            try {
-                return Optional.of(client.getObject(
-                        request.bucket(name).overrideConfiguration(timeout).build(), reader));
-            } catch (S3Exception refusal) {
-                if (hasCode(refusal, "NoSuchKey")) {
-                    return Optional.empty();
-                }
+            SignedRead signed = signedReads.getIfPresent(wanted);
+            Supplier<Optional<T>> anew = () -> signAndRead(wanted, reader, timeout);
+            return signed == null || Thread.currentThread().isInterrupted()
+                    ? anew.get()
+                    : signed.repeat(timer, timeout.apiCallAttemptTimeout().orElseThrow(), reader, anew);
+        };
+    }
+
+    /** A 404 for a missing bucket, or from something that is no S3 server, must not pass for an absent object. */
+    private <T> Optional<T> signAndRead(
+            Wanted wanted, Body.ReplyReader<T> reader, AwsRequestOverrideConfiguration timeout) {
+        signedReads.invalidate(wanted);
+        List<SignedRead> sent = new ArrayList<>();
+        AwsRequestOverrideConfiguration settings = timeout.toBuilder()
+                .putExecutionAttribute(SignedRead.KEEPER, sent::add)
+                .build();
+        Optional<T> found;
+        try {
+            found = Optional.of(client.getObject(
+                    get -> get.bucket(name).key(wanted.key).range(wanted.range).overrideConfiguration(settings),
+                    (reply, stream) -> reader.read(reply.sdkHttpResponse(), stream)));
+        } catch (S3Exception refusal) {
+            if (!hasCode(refusal, "NoSuchKey")) {
                 throw refusal;
             }
-        };
+            found = Optional.empty();
+        }
+        sent.forEach(accepted -> signedReads.put(wanted, accepted));
+        return found;
     }
 
     /** Only for a deadline. What a refusal means is left to the request itself. */

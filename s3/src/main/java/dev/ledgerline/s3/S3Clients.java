@@ -20,6 +20,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
@@ -63,16 +64,19 @@ final class S3Clients {
 
     /** Everything but where to connect, and as whom. */
     static S3ClientBuilder builder(Optional<Encryption> encryption) {
+        SdkHttpClient http = Apache5HttpClient.builder()
+                .maxConnections(MOST_CONNECTIONS)
+                .connectionTimeout(Duration.ofSeconds(2))
+                .socketTimeout(Duration.ofSeconds(15))
+                .connectionMaxIdleTime(Duration.ofSeconds(5))
+                .build();
         return S3Client.builder()
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MOST_CONNECTIONS)
-                        .connectionTimeout(Duration.ofSeconds(2))
-                        .socketTimeout(Duration.ofSeconds(15))
-                        .connectionMaxIdleTime(Duration.ofSeconds(5)))
+                .httpClient(http)
                 .overrideConfiguration(settings -> {
                     // A retry inside the SDK would hide that a refused create may have met its own first attempt.
                     settings.retryStrategy(AwsRetryStrategy.doNotRetry());
                     settings.addExecutionInterceptor(new SharedXmlParsers());
+                    settings.addExecutionInterceptor(SignedRead.capturing(http));
                     encryption.ifPresent(settings::addExecutionInterceptor);
                 })
                 // Many S3 servers other than Amazon's reject trailing checksums, and want Content-MD5 on deletes.
