@@ -146,8 +146,8 @@ final class Failover {
             try {
                 follow(new Motion(silent, second, false));
             } catch (PeerUnreachableException e) {
-                noteLossOfHeir(silent, second);
-                throw e;
+                LOG.debug("The heir of {} has failed: {}", table.name(), e.getMessage());
+                goOnWithout(second, silent);
             }
         } else {
             Motion motion = new Motion(silent, peers.self(), false);
@@ -157,10 +157,14 @@ final class Failover {
     }
 
     /** The wait for the heir counts towards the patience with its term, if it has begun one. */
-    private void noteLossOfHeir(Entry.Fence silent, String heir) {
+    private void goOnWithout(String heir, Entry.Fence silent) {
         health.missed(silent, platform.nanoTime());
+        head.passEndOf(silent);
         if (peers.suspicion(heir) >= 1) {
             health.leftUnanswered(heir, platform.nanoTime());
+        } else if (isInOffice(silent) && peers.suspicion(silent.address()) >= 1) {
+            // The heir still answers, so the fault is in its store and not in this process's network.
+            inherit(new Motion(silent, peers.self(), false));
         }
     }
 

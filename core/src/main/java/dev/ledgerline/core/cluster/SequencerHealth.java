@@ -1,6 +1,8 @@
 package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.core.log.Entry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What this process has lately heard from a table's sequencer. Only timing depends on it. Thread-safe. */
@@ -13,9 +15,7 @@ final class SequencerHealth {
     private volatile @Nullable Long lostNanos;
 
     private volatile @Nullable String formerAddress;
-    private volatile @Nullable Unanswered unanswered;
-
-    private record Unanswered(String address, long nanos) {}
+    private final Map<String, Long> unansweredNanos = new ConcurrentHashMap<>();
 
     private record FirstTry(Entry.Fence sequencer, long nanos) {}
 
@@ -43,13 +43,13 @@ final class SequencerHealth {
     }
 
     void leftUnanswered(String address, long nowNanos) {
-        unanswered = new Unanswered(address, nowNanos);
+        unansweredNanos.put(address, nowNanos);
     }
 
     /** Whether a question to that address timed out at {@code nanos} or later. */
     boolean hasLeftUnansweredSince(String address, long nanos) {
-        Unanswered last = unanswered;
-        return last != null && last.address().equals(address) && last.nanos() - nanos >= 0;
+        Long last = unansweredNanos.get(address);
+        return last != null && last - nanos >= 0;
     }
 
     /** Whether this process lost a sequencer at {@code nanos} or later, and has heard none since. */

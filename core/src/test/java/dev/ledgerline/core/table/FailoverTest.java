@@ -145,6 +145,20 @@ class FailoverTest {
         assertThat(heir.ledger.stuckTables()).isEmpty();
     }
 
+    @Test
+    void theNextMemberTakesTheTableAtOnceIfTheHeirCannot() {
+        Stream.of(heir, third).forEach(this::missOld);
+        third.link = delivery -> {
+            throw new PeerUnreachableException("its store fails for this table");
+        };
+        long startNanos = cluster.clock.nanoTime();
+
+        third.assertCurrent();
+
+        assertThat(cluster.clock.nanoTime()).isEqualTo(startNanos);
+        assertThat(sequencer()).isEqualTo(third.self());
+    }
+
     private void greet() {
         for (int round = 0; round < 3; round++) {
             cluster.clock.advance(Duration.ofSeconds(5));
