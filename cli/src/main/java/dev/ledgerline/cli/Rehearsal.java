@@ -17,6 +17,10 @@ public final class Rehearsal {
             {"add":{"path":"a.parquet","size":1,"partitionValues":{"day":"2026-12-01"},"stats":{"numRecords":1,"minValues":{"id":1},"maxValues":{"id":2}}}}
             """;
 
+    private static final String REMOVE = """
+            {"remove":{"path":"a.parquet"}}
+            """;
+
     private Rehearsal() {}
 
     public static void main(String[] arguments) throws IOException {
@@ -35,6 +39,8 @@ public final class Rehearsal {
             Main.run("changes", "t", at, "--from", "0");
             Main.run("coordinator", "--help");
             Main.run("--help");
+            Main.run("checkpoint", "t", at);
+            handOver(coordinator, CoordinatorConfig.of(config.store(), folder.resolve("heir")), folder);
             if (List.of(arguments).contains("s3")) {
                 S3Rehearsal.run(folder.resolve("s3"));
             }
@@ -42,5 +48,17 @@ public final class Rehearsal {
             Folders.delete(folder);
         }
         System.exit(0);
+    }
+
+    /** Has another coordinator load the table from its checkpoint, follow it, and take it over. */
+    private static void handOver(Coordinator first, CoordinatorConfig config, Path folder) throws IOException {
+        String actions = Files.writeString(folder.resolve("removal"), REMOVE).toString();
+        try (Coordinator heir = Coordinator.start(config)) {
+            String at = "--coordinator=" + heir.url();
+            Main.run("files", "t", at, "--where", "id IN (1, 2)");
+            Main.run("commit", "t", at, actions);
+            first.close();
+            Main.run("checkpoint", "t", at, "--full");
+        }
     }
 }

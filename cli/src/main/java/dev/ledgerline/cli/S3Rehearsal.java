@@ -48,6 +48,7 @@ final class S3Rehearsal {
             attempt(() -> store.create("a", ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1)));
             attempt(() -> store.read("a"));
             attempt(() -> store.read("absent"));
+            attempt(() -> store.size("a"));
             attempt(() -> store.read("a", 0, new byte[1], 0, 1));
 
             attempt(() -> store.list("", "", 1));
