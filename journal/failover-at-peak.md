@@ -79,3 +79,8 @@ A run of sixteen coordinators on one overloaded machine fell 45 s behind, and mi
 
 New timing reshuffled the seeds. In one, a power cut took back a slot that a process with S3's rules had already read. S3 shows nothing before it is durable, and now the simulated one does not either.
 In the other, the auditor waited two seconds on a clock of its own, and was blamed for finding a version expired.
+
+## An heir that fails too
+
+The others waited for an heir as long as it answered pings. With its first write held back, no commit passed for 6.5 s. An heir now reports itself stuck after 400 ms, and the member that asked it takes the table.
+When the heir was cut off instead, its term got a fresh patience, and took up to 4.8 s to end. The wait for the heir now counts towards that, and its fence is read at once.

@@ -14,7 +14,7 @@ With 2M files, a rehearsal made 1,400 to 2,100 plans and always ran to its limit
 In two joins on shared cores, at most 3 plans in 150 were late in the seconds after the newcomer became ready. Its start and its filling did delay the others, who shared its cores and its MinIO: up to 67 in 156.
 With two coordinators on two cores each and one restarted, the next 34 s had 8 late plans of 1,668 with the rehearsal, the slowest 120 ms, and 11 with the growing share, the slowest 186 ms. An earlier build with neither had 13, the slowest 140 ms. That is one run each, and a weak lead.
 
-Both had 5 to 10 commits of 1 to 4 s just after the restart. The new process binds its port about 1.5 s before it serves, so a quiet writer connects and waits before anything can tell it to go elsewhere. That is open.
+Both had 5 to 10 commits of 1 to 4 s just after the restart. The new process listened about 1.5 s before it served, so a quiet writer connected and waited. It now holds its port without listening, and connections are refused until it serves.
 
 Coordinators that start together must not wait for each other. The first to be ready would get everyone's requests, with cold code. So only a peer that has run for 20 s keeps a newcomer back.
 

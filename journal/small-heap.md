@@ -105,3 +105,30 @@ Still uncounted, from reading the code and not from a dump:
   doing without the archive cost 5 MiB more.
 - That the second crash had to do with taking over, or with index builders or parked plans' own objects. None of them
   stood out in a dump.
+
+## The heap filled again
+
+With members, shared disks and stored indexes, the fault check on MinIO had waits of 17.8 s. A full collection left 62 to 74 of 82 MiB, and the collector ran for up to half of the time.
+The dominators in four heap dumps, and the processes' memory maps, showed this:
+
+| held by | MiB | now |
+| --- | --- | --- |
+| an XML parser in every thread that had listed or met a 404, with its last connection | 5.5 to 9.5 | lent for one reply, through a private field of the SDK |
+| JSqlParser's 614 tables of characters, of which 72 differ | 4.9 | 0.6, also through a private field. A test guards each |
+| Jackson's buffers in every thread | 2.6 to 3.8 | pooled, but for the parser of actions |
+| compiled code, outside the heap | 28 | 14 to 21, with higher thresholds |
+| the two class archives, outside the heap | 63 | 4 more, since the rehearsal now has a takeover. Mapping them without relocation again changed nothing |
+
+The SDK also took 40% of the processor time and 57% of all allocation. Two thirds of its calls were the reads that prove a state current, which ask about the same few objects.
+So a GET that the SDK has signed is sent again as it is for five seconds. A client of our own would also save its 2,700 classes, but could not be tried against Amazon. Presigned URLs can be forbidden by a bucket's policy.
+
+One run each, on fourteen cores of a machine whose other cores were overloaded:
+
+| | waits over 3 s | longest, s | peak RSS, MiB |
+| --- | --- | --- | --- |
+| before, with native memory tracking and heap dumps | 27 of 1,024 | 13.8 | 253 |
+| the first four rows above | 12 of 1,130 | 9.3 | 238 |
+| and repeated GETs, with four proofs for each read where there were two | 6 of 2,292 | 6.9 | 241 |
+| the same with the parallel collector, which was not kept | 19 of 1,128 | 8.8 | 248 |
+
+All six waits of the third run followed the kill of all coordinators with their disks. Three cold processes then meet the whole backlog, and one spent a third of those ten seconds collecting. That is open.
