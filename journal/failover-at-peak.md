@@ -84,3 +84,4 @@ In the other, the auditor waited two seconds on a clock of its own, and was blam
 
 The others waited for an heir as long as it answered pings. With its first write held back, no commit passed for 6.5 s. An heir now reports itself stuck after 400 ms, and the member that asked it takes the table.
 When the heir was cut off instead, its term got a fresh patience, and took up to 4.8 s to end. The wait for the heir now counts towards that, and its fence is read at once.
+Four runs on free cores then took 2.4, 2.4, 2.5 and just over 3.0 s, and four on starved cores 4.2 to 7.6 s.

@@ -129,6 +129,7 @@ One run each, on fourteen cores of a machine whose other cores were overloaded:
 | before, with native memory tracking and heap dumps | 27 of 1,024 | 13.8 | 253 |
 | the first four rows above | 12 of 1,130 | 9.3 | 238 |
 | and repeated GETs, with four proofs for each read where there were two | 6 of 2,292 | 6.9 | 241 |
-| the same with the parallel collector, which was not kept | 19 of 1,128 | 8.8 | 248 |
+| and the longer rehearsal, with the parallel collector, which was not kept | 19 of 1,128 | 8.8 | 248 |
+| the serial collector again, with later changes to plans and commits, on a less busy machine | 4 of 2,868 | 4.6 | 239 |
 
 All six waits of the third run followed the kill of all coordinators with their disks. Three cold processes then meet the whole backlog, and one spent a third of those ten seconds collecting. That is open.
