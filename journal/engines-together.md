@@ -46,3 +46,12 @@ little to spare. Another run of PostgreSQL gave 18.5.
 | delta-rs 1.5, clustered | 6.9 to 7.7 | 45 | 45 | 114 |
 
 A shipment is in 30 files. Ledgerline's GETs include those of its coordinator and worker. conda-forge's delta-rs 1.5 is a debug build, which flatters us.
+
+## A hang in Iceberg's client
+
+Timing every interface beside Delta and Iceberg got no further than its first step: `count(*)` from Spark with Iceberg 1.12.0, through the catalog, never ended.
+The table's 1,000 files lack field ids and their partition column, so each is served with the empty delete file. I first blamed Trino, whose log had the last line.
+
+A thread dump showed Iceberg's plan workers waiting to put into a queue, and a scan waiting for them. That queue holds 1,000 tasks, and `ScanTaskIterable.close()` does nothing in that release.
+So the likely cause is that Spark gives up counting from metadata at the first delete file, and the abandoned plan keeps the shared workers for good.
+Setting `spark.sql.iceberg.aggregate-push-down.enabled=false` should avoid it, but was not tried. The timings remain to be taken.
