@@ -101,3 +101,16 @@ It also has the cache that members share. Together these gained little that stan
 - Forwarding commits in batches was not built. The HTTP client takes 6% of a follower's samples, and followers have two cores to spare.
 - Starting the profiler in mid-run makes the JVM compile everything again, so the first row is too low by an unknown amount.
 - With 32 MiB of tail, a follower that has much less memory than its sequencer holds more than its own bound.
+
+## Asking small runs without opening them
+
+An allocation profile of the sequencer showed work that grows with the tail in every commit. A follower's findings name each inline run, and reading and hashing those names is over a tenth of all that is allocated.
+One run each, on 1M files and three cores a coordinator, under a profiler. The first row is of an earlier build.
+
+| | commits a second | mean wait, ms | of which turn |
+| --- | --- | --- | --- |
+| before | 1,235 | 477 | 209 |
+| small runs are asked by their filters, without being opened | 1,246 | 473 | 235 |
+| and 30% of the heap is young | 1,289 | 457 | 207 |
+
+Neither stands out from the noise, and neither was kept. In the first row, collections stopped the sequencer for nearly a quarter of the time. Leaving inline runs out of the findings was not tried.
