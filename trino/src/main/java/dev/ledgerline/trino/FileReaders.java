@@ -1,9 +1,8 @@
 package dev.ledgerline.trino;
 
-import dev.ledgerline.core.run.DeletedRows;
-import org.roaringbitmap.RoaringBitmap;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.parquet.ChangedColumns;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.Column;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.joda.time.DateTimeZone;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Sets Trino's Parquet reader up for each file of a scan. It finds columns by their physical names, in any letter case. */
 final class FileReaders {
@@ -83,9 +83,10 @@ final class FileReaders {
             }
         }
         RoaringBitmap deleted = DeletedRows.of(file.piece().file().deletionVector());
-ParquetReader reader = new ParquetReader(
+        ParquetReader reader = new ParquetReader(
                 Optional.ofNullable(file.metadata().getFileMetaData().getCreatedBy()),
-                read, !deleted.isEmpty(),
+                read,
+                !deleted.isEmpty(),
                 rowGroups(file, read, bounded),
                 file,
                 DateTimeZone.UTC,

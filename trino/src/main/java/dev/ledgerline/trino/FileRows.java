@@ -1,11 +1,10 @@
 package dev.ledgerline.trino;
 
-import io.trino.spi.type.BigintType;
-import org.roaringbitmap.RoaringBitmap;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.connector.SourcePage;
+import io.trino.spi.type.BigintType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The rows of one piece of a file.
@@ -28,11 +28,13 @@ record FileRows(OpenFile file, ParquetReader reader, List<Function<SourcePage, B
     SourcePage nextPage() {
         SourcePage stored = Failures.reading(file.location(), reader::nextPage);
         if (stored != null && !deleted.isEmpty()) {
-Block positions = stored.getBlock(stored.getChannelCount() - 1);
-int[] live = IntStream.range(0, stored.getPositionCount()).filter(row -> !deleted.contains(Math.toIntExact(BigintType.BIGINT.getLong(positions, row)))).toArray();
-return new LazyPage(stored, live.length < stored.getPositionCount() ? live : null);
-}
-return stored == null ? null : new LazyPage(stored, null);
+            Block positions = stored.getBlock(stored.getChannelCount() - 1);
+            int[] live = IntStream.range(0, stored.getPositionCount())
+                    .filter(row -> !deleted.contains(Math.toIntExact(BigintType.BIGINT.getLong(positions, row))))
+                    .toArray();
+            return new LazyPage(stored, live.length < stored.getPositionCount() ? live : null);
+        }
+        return stored == null ? null : new LazyPage(stored, null);
     }
 
     @Override
@@ -50,12 +52,17 @@ return stored == null ? null : new LazyPage(stored, null);
         private final @Nullable Block[] blocks = new Block[outputs.size()];
 
         /** The positions that are left, if some are deleted. The reader's own page is then never narrowed. */
-private int @Nullable [] live;
+        private int @Nullable [] live;
 
-LazyPage(SourcePage stored, int @Nullable [] live) { this.stored = stored; this.live = live; }
+        LazyPage(SourcePage stored, int @Nullable [] live) {
+            this.stored = stored;
+            this.live = live;
+        }
 
         @Override
-        public int getPositionCount() { return live == null ? stored.getPositionCount() : live.length; }
+        public int getPositionCount() {
+            return live == null ? stored.getPositionCount() : live.length;
+        }
 
         @Override
         public int getChannelCount() {
@@ -69,7 +76,7 @@ LazyPage(SourcePage stored, int @Nullable [] live) { this.stored = stored; this.
                 block = Failures.reading(
                         file.location(), () -> outputs.get(channel).apply(stored));
                 block = live == null ? block : block.getPositions(live, 0, live.length);
-blocks[channel] = block;
+                blocks[channel] = block;
             }
             return block;
         }
@@ -82,7 +89,13 @@ blocks[channel] = block;
         @Override
         public void selectPositions(int[] positions, int offset, int size) {
             int[] before = live;
-if (before == null) { stored.selectPositions(positions, offset, size); } else { live = Arrays.stream(positions, offset, offset + size).map(position -> before[position]).toArray(); }
+            if (before == null) {
+                stored.selectPositions(positions, offset, size);
+            } else {
+                live = Arrays.stream(positions, offset, offset + size)
+                        .map(position -> before[position])
+                        .toArray();
+            }
             Arrays.fill(blocks, null);
         }
 

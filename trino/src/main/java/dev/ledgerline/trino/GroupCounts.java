@@ -37,7 +37,9 @@ final class GroupCounts {
         try (ReadAhead files = new ReadAhead(scan.location(), uncounted, background)) {
             while (files.hasNext()) {
                 try (OpenFile file = files.next()) {
-                    add(file.piece().file().partitionValues(), file.rows() - file.piece().file().deletedRows());
+                    add(
+                            file.piece().file().partitionValues(),
+                            file.rows() - file.piece().file().deletedRows());
                 }
             }
         }
