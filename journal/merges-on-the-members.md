@@ -70,3 +70,5 @@ Each is 20 s after 70 to 80 s of warm-up, and every answer was checked and right
 The earlier 7,370 was with half as many clients.
 
 The merge at 60M files on a directory, and the table of four times the spill cap, were not timed after these changes.
+
+The repeat's record was judged afterwards. Of 127,310 requests, none got a wrong answer and 17 got none. Those that the report lists were merge tasks whose writes to the store timed out.
