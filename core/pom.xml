@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.ledgerline</groupId>
     <artifactId>ledgerline</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>ledgerline-core</artifactId>
   <description>The table log and planner, as a library</description>
