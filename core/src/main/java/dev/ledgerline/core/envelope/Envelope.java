@@ -49,7 +49,10 @@ public enum Envelope {
     /** Not stored: a request or reply between coordinators. */
     MESSAGE('M');
 
-    public static final byte FORMAT_VERSION = 3;
+    public static final byte FORMAT_VERSION = 4;
+
+    /** From this format on, bodies are today's records, less the fields that came later. */
+    private static final byte FIRST_TAGGED_FORMAT = 3;
 
     private static final int MAGIC = 0x4C444752;
 
@@ -160,7 +163,7 @@ public enum Envelope {
 
     /** The numbers under the first tags of an object of which only the start is at hand. Null if it begins otherwise. */
     public long @Nullable [] leadingNumbers(byte[] start, String... tags) {
-        return kindOf(start) == this && start[5] == FORMAT_VERSION
+        return kindOf(start) == this && start[5] >= FIRST_TAGGED_FORMAT && start[5] <= FORMAT_VERSION
                 ? Cbor.leadingNumbers(start, HEADER_BYTES, tags)
                 : null;
     }
@@ -211,7 +214,7 @@ public enum Envelope {
             throw new CorruptException(objectName, "it comes from an earlier release");
         }
         try {
-            T value = version == FORMAT_VERSION ? body.read(type) : Old.FORMATS.read(body, type);
+            T value = version >= FIRST_TAGGED_FORMAT ? body.read(type) : Old.FORMATS.read(body, type);
             return Objects.requireNonNull(value, "it is null");
         } catch (InvalidTypeIdException e) {
             throw needsUpgrade(objectName + " holds a kind of record that this release does not know");

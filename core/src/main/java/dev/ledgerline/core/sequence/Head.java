@@ -147,7 +147,7 @@ public final class Head {
 
     private TailReader.@Nullable Word wordAt(TableState known) {
         Entry.Fence term = known.sequencer();
-        // In a directory, the terms of earlier formats had no marker.
+        // A sequencer of an earlier format could not read the question.
         if (term == null || term.format() < Envelope.FORMAT_VERSION || marker.isGone(term)) {
             return null;
         }

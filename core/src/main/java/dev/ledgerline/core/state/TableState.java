@@ -87,7 +87,7 @@ public record TableState(
         return chain.newest().ordinal();
     }
 
-    /** Whether the last slot is a fence of format 3. */
+    /** Whether the last slot is a fence of format 3 or later. */
     public boolean endsWithFence() {
         return slot >= 0 && slot == chain.newest().firstSlot();
     }

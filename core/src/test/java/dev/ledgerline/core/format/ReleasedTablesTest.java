@@ -92,7 +92,7 @@ class ReleasedTablesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"474156d", "307fced9"})
-    void theLogGoesOnWithAFenceOfFormat3AndHasOneDigestFromEveryRoot(String release) {
+    void theLogGoesOnWithAFenceOfThisFormatAndHasOneDigestFromEveryRoot(String release) {
         MemoryStore store = unzip(release);
         TableState written;
         try (SampleTable sample = SampleTable.open(store)) {
@@ -104,7 +104,7 @@ class ReleasedTablesTest {
             assertThat(Envelope.formatOf(store.read(LOG + TableFixture.firstTermSlot(last))))
                     .isEqualTo(2);
             assertThat(Envelope.formatOf(store.read(LOG + TableFixture.firstTermSlot(last + 1))))
-                    .isEqualTo(3);
+                    .isEqualTo(Envelope.FORMAT_VERSION);
             assertThat(Envelope.SLOT
                             .read(store, LOG + TableFixture.firstTermSlot(last + 1), Slot.class)
                             .isFence())

@@ -143,6 +143,21 @@ class StoredTablesTest {
         }
     }
 
+    /** No earlier release reads that fence, so none serves the table or takes it back. */
+    @ParameterizedTest
+    @MethodSource("tables")
+    void theFirstTakeoverWritesAFenceOfFormat4(MemoryStore store) {
+        List<String> before = store.names();
+        try (SampleTable sample = SampleTable.open(store)) {
+            TableFixture.takeOver(sample.table());
+
+            assertThat(store.names())
+                    .filteredOn(name -> name.endsWith("/fence") && !before.contains(name))
+                    .extracting(name -> Envelope.formatOf(store.read(name)))
+                    .containsExactly(4);
+        }
+    }
+
     @Test
     void theObjectsOfRelease03StillNameTheirLog() {
         MemoryStore store = SampleTable.unzip(RELEASE_03);
