@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,12 +63,22 @@ public final class Recovery {
      * itself.
      */
     public <T> T around(Supplier<T> work) {
+        return around(table.head().peek(), work, work);
+    }
+
+    /** The same for work that first runs on {@code seen}, which cleanup may have overtaken already. */
+    public <T> T around(TableState seen, Supplier<TableState> newest, Function<TableState, T> work) {
+        return around(seen, () -> work.apply(seen), () -> work.apply(newest.get()));
+    }
+
+    private <T> T around(TableState seen, Supplier<T> first, Supplier<T> again) {
         Map<Encounter, Integer> met = new HashMap<>();
-        while (true) {
-            TableState before = table.versions().kept(table.head().peek());
+        for (boolean isFirst = true; ; isFirst = false) {
+            TableState before =
+                    table.versions().kept(isFirst ? seen : table.head().peek());
             long mendsBefore = mends.get();
             try {
-                return work.get();
+                return (isFirst ? first : again).get();
             } catch (CorruptException e) {
                 // What is missing may have been cleaned up this moment, which is no damage.
                 TableState now = table.head().current();

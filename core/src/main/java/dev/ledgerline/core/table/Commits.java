@@ -125,15 +125,8 @@ final class Commits {
     }
 
     private LedgerlineException asFinal(LedgerlineException refusal, StockAppend append) {
-        TableState head = table.current();
         long base = append.baseVersion();
-        long forgottenSlot = head.layout().forgottenSlot();
-        boolean keepsKeys = forgottenSlot == 0
-                || (base > 0
-                        && base >= head.oldestVersion()
-                        && base <= head.version()
-                        && forgottenSlot <= table.versions().slotOf(head, base).number());
-        return keepsKeys
+        return repeats.keepsKeysSince(base)
                 ? new LedgerlineException(refusal.code(), refusal.detail() + " " + StockAppend.FINAL, refusal)
                 : new LedgerlineException(
                         ErrorCode.OUTCOME_UNKNOWN,

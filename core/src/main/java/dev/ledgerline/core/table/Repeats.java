@@ -20,7 +20,6 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +98,20 @@ final class Repeats {
         return null;
     }
 
+    /** Whether the table still has the key of every write that was sent after {@code version} was made. */
+    boolean keepsKeysSince(long version) {
+        return recovery.around(() -> {
+            TableState head = table.current();
+            long forgottenSlot = head.layout().forgottenSlot();
+            return forgottenSlot == 0
+                    || (version > 0
+                            && version >= table.versions().kept(head).oldestVersion()
+                            && version <= head.version()
+                            && forgottenSlot
+                                    <= table.versions().slotOf(head, version).number());
+        });
+    }
+
     /** Null if that version is gone. */
     private @Nullable TableDefinition definitionAt(TableState head, long version) {
         try {
@@ -115,8 +128,7 @@ final class Repeats {
 
     /** Runs {@code read} on {@code head}, and again on the newest state if it meets damage that can be avoided. */
     private <T> @Nullable T mending(TableState head, Function<TableState, @Nullable T> read) {
-        AtomicBoolean first = new AtomicBoolean(true);
-        return recovery.around(() -> Optional.ofNullable(read.apply(first.getAndSet(false) ? head : table.current())))
+        return recovery.around(head, table::current, state -> Optional.ofNullable(read.apply(state)))
                 .orElse(null);
     }
 }

@@ -90,6 +90,23 @@ class OneOutcomeTest {
     }
 
     @Test
+    void aRepeatIsKnownThoughCleanupPassesItsVersionWhileItsKeyIsRead() {
+        long version = send(sequencer, weighing("a", "2"), true);
+        cluster.model.apply(Edit.add("a", 1));
+        sequencer.append(3);
+        Cluster.Node late = cluster.start("late");
+        late.table().id();
+        AtomicBoolean passed = new AtomicBoolean();
+        late.pauseAt(step -> step.name().contains("runs/"), () -> {
+            sequencer.outliveRetention();
+            passed.set(late.table().log().current().oldestVersion() > version);
+        });
+
+        assertThat(send(late, weighing("a", "2"), true)).isEqualTo(version);
+        assertThat(passed).isTrue();
+    }
+
+    @Test
     void moreStatisticsOfAColumnThatTheTableAlwaysHadAreOtherActions() {
         addWeight();
         sequencer.table().commitLines(weighing("a", "2"), weighing("a", "2").length, KEYED);
