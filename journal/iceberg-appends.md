@@ -25,7 +25,8 @@ Yet by then the manifests may be gone, the table may have opted out, or the toke
 | Never answer 4xx | Safe, but a bad file becomes "outcome unknown" |
 | Send each refusal through the sequencer, under the append's key | Chosen. The first decision stands for all copies |
 
-Errors that come before that, such as 401, keep their status, but have the code 500 in their body, which is what Java's client goes by.
+Even that [allows no deletion](bugs/iceberg-refusal-deleted-committed-files.md). Errors keep their status, but Java's client goes by their body,
+which names an exception after which it keeps its files.
 A refusal is also not final if keys have been forgotten since the writer's version.
 
 The key is the snapshot id with the UUID in the list's name. By arithmetic, the id alone would collide on one day in 10,000 at 500 commits a second.

@@ -17,9 +17,9 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.catalog import load_catalog
-from pyiceberg.exceptions import BadRequestError
+from pyiceberg.exceptions import BadRequestError, CommitFailedException
 from pyiceberg.expressions import BooleanExpression
-from pyiceberg.table import Table
+from pyiceberg.table import Table, update
 
 COORDINATOR = os.environ["LEDGERLINE_COORDINATOR"]
 
@@ -166,6 +166,53 @@ class AppendTest(unittest.TestCase):
             self.table.load().append(self.rows(epoch), {"ledgerline.app": "job", "ledgerline.epoch": str(epoch)})
 
         self.assertEqual(self.ids(), [0, 1, 2])
+
+    def test_an_epoch_skips_no_append_beside_its_own(self) -> None:
+        def send(other: int) -> None:
+            with self.table.load().transaction() as both:
+                both.append(self.rows(1), {"ledgerline.app": "job", "ledgerline.epoch": "1"})
+                both.append(self.rows(other))
+
+        send(2)
+        self.assertRaisesRegex(CommitFailedException, "without an epoch", send, 3)
+        self.assertEqual(self.ids(), [1, 2])
+
+    def test_the_next_epoch_lands_from_a_table_that_was_loaded_before_the_last(self) -> None:
+        for epoch, writer in enumerate([self.table.load(), self.table.load()]):
+            writer.append(self.rows(epoch), {"ledgerline.app": "job", "ledgerline.epoch": str(epoch)})
+
+        self.assertEqual(self.ids(), [0, 1])
+
+    def test_a_rollback_to_the_writers_own_snapshot_is_refused(self) -> None:
+        writer = self.table.load()
+        writer.append(self.rows(1))
+        own = writer.snapshots()[-1].snapshot_id
+        self.table.load().append(self.rows(2))
+
+        rollback = writer.refresh().manage_snapshots().set_current_snapshot(own)
+        self.assertRaisesRegex(BadRequestError, "rollback", rollback.commit)
+        self.assertEqual(writer.scan(snapshot_id=own).to_arrow()["id"].to_pylist(), [1])
+
+    def test_each_part_of_a_request_is_honoured_or_refused(self) -> None:
+        def send(*parts: Any) -> None:
+            transaction = self.table.load().transaction()
+            transaction.append(self.rows(1))
+            first = tuple(part for part in parts if isinstance(part, update.SetSnapshotRefUpdate))
+            transaction._updates = first + transaction._updates
+            transaction._requirements += tuple(part for part in parts if part not in first)
+            transaction.commit_transaction()
+
+        schema_id = self.table.load().schema().schema_id
+        for part in (
+            update.SetSnapshotRefUpdate.model_validate({"ref-name": "main", "type": "branch", "snapshot-id": 0}),
+            update.AssertCreate(),
+            update.AssertRefSnapshotId.model_validate({"ref": "audited", "snapshot-id": 1}),
+            update.AssertCurrentSchemaId.model_validate({"current-schema-id": schema_id + 1}),
+        ):
+            with self.subTest(repr(part)):
+                self.assertRaisesRegex(Exception, "Nothing was written", send, part)
+        send(update.AssertCurrentSchemaId.model_validate({"current-schema-id": schema_id}))
+        self.assertEqual(self.ids(), [1])
 
     def test_a_file_that_does_not_fit_is_refused_with_the_reason(self) -> None:
         file = self.table.folder / "added.parquet"

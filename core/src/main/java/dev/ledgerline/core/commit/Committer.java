@@ -46,7 +46,7 @@ public final class Committer {
     /** The rows that fewer paths can find take less than a request's buffers. */
     private static final int COUNTED_PATHS = 1 << 15;
 
-    private static final int MAX_APPS = 10_000;
+    static final int MAX_APPS = 10_000;
 
     private final TableLog table;
     private final Planner planner;

@@ -7,6 +7,7 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.FormerNames;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.compaction.Compactor;
@@ -166,6 +167,11 @@ public final class Ledger implements AutoCloseable {
      */
     public Allowance.@Nullable Share admit(String name) {
         return tables.isLoaded(requireName(name)) ? null : tables.load(name);
+    }
+
+    /** The table that has this name, or else the one that has left it free by a rename. */
+    public Optional<FormerNames.Found> follow(String name) {
+        return FormerNames.follow(catalog, requireName(name));
     }
 
     /** The names of the tables, in order. */

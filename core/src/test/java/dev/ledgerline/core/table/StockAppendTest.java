@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A writer that deletes its files when it is refused, and that may send them again under another key. */
+/** A writer that may send its files again under another key. */
 class StockAppendTest {
 
     private final Cluster cluster = new Cluster(Cluster.DEFINITION);
@@ -109,7 +109,7 @@ class StockAppendTest {
     }
 
     @Test
-    void whenMarksAreFullOnlySilentStreamsWhoseFilesShowARepeatGiveWay() {
+    void whenMarksAreFullThoseOfSilentStreamsGiveWayButNoBatchsNumber() {
         Map<String, String> large = Map.of("offsets", "x".repeat(100 << 10));
         append(node, "1", 0, new Progress("spark", 0L, large), files("a"));
         append(node, "2", 1, new Progress("old", null, large), files("b"));
@@ -118,8 +118,11 @@ class StockAppendTest {
                 .hasMessageContaining("at most 1000 Iceberg streams");
         cluster.clock.advance(Cluster.DEFINITION.retention().plusHours(1));
         append(node, "4", 2, new Progress("new", null, large), files("c"));
+        append(node, "5", 3, new Progress("newer", 0L, large), files("d"));
 
-        assertThat(other.table().describe(At.newest()).epochs()).containsOnlyKeys("spark", "new");
+        assertThat(other.table().describe(At.newest()).epochs()).containsOnlyKeys("spark", "new", "newer");
+        assertThat(append(other, "6", 4, progress("spark", 0L), files("e")).skipped())
+                .isTrue();
     }
 
     private static Change unreadable() {

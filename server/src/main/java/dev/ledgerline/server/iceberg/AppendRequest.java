@@ -9,55 +9,72 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request to update a table that only appends to {@code main}. Appends commute, so of its requirements only the
- * table's identity counts.
+ * A request to update a table that only appends to {@code main}.
  *
- * @param snapshots each is the parent of the next. None if the request only moves {@code main}
- * @param head the snapshot that is to be the newest
+ * @param snapshots at least one, and each is the parent of the next
  */
-record AppendRequest(
-        List<JsonNode> snapshots, long head, @Nullable String tableUuid) {
+record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
     private static final String FLINK_JOB = "flink.job-id";
     private static final String FLINK_OPERATOR = "flink.operator-id";
     private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
     private static final String SPARK_QUERY = "spark.sql.streaming.queryId";
     private static final String SPARK_EPOCH = "spark.sql.streaming.epochId";
     private static final String KAFKA_OFFSETS = "kafka.connect.offsets.";
+    private static final String KAFKA_APP = "iceberg/kafka/";
 
     /** For a program of the user's own, which can set any properties on a snapshot. */
     private static final String APP = "ledgerline.app";
 
     private static final String EPOCH = "ledgerline.epoch";
 
+    private static final Set<String> REF_FIELDS = Set.of("action", "ref-name", "type", "snapshot-id");
+
     static AppendRequest of(JsonNode request) {
         List<JsonNode> snapshots = new ArrayList<>();
-        Long head = null;
+        boolean isPublished = false;
         for (JsonNode update : request.path("updates")) {
             String action = update.path("action").asText();
-            if (action.equals("add-snapshot")) {
-                snapshots.add(requireAppend(update.path("snapshot"), snapshots));
-            } else if (!action.equals("set-snapshot-ref")) {
-                throw refusal("the update '" + action + "'");
-            } else if (!update.path("ref-name").asText().equals("main")) {
-                throw refusal("a branch or a tag");
-            } else {
-                head = update.path("snapshot-id").asLong();
+            switch (action) {
+                case "add-snapshot" -> snapshots.add(requireAppend(update.path("snapshot"), snapshots));
+                case "set-snapshot-ref" -> requireMoveToLast(update, snapshots);
+                default -> throw refusal("the update '" + action + "'");
             }
+            isPublished = action.equals("set-snapshot-ref");
         }
-        if (head == null || (!snapshots.isEmpty() && head != idOf(snapshots.get(snapshots.size() - 1)))) {
+        if (!isPublished) {
             throw refusal("a snapshot that is only staged");
         }
-        String uuid = null;
-        for (JsonNode requirement : request.path("requirements")) {
-            if (requirement.path("type").asText().equals("assert-table-uuid")) {
-                uuid = requirement.path("uuid").asText();
-            }
+        return new AppendRequest(snapshots, Requirements.of(request.path("requirements")));
+    }
+
+    private static void requireMoveToLast(JsonNode update, List<JsonNode> snapshots) {
+        if (!update.path("ref-name").asText().equals("main")
+                || !update.path("type").asText().equals("branch")) {
+            throw refusal("a branch or a tag");
         }
-        return new AppendRequest(snapshots, head, uuid);
+        if (snapshots.isEmpty() || idOf(update) != idOf(snapshots.get(snapshots.size() - 1))) {
+            throw refusal("a rollback");
+        }
+        update.forEachEntry((name, value) -> {
+            if (!REF_FIELDS.contains(name) && !value.isNull()) {
+                throw refusal("a branch's '" + name + "'");
+            }
+        });
+    }
+
+    /** The snapshot that is to be the newest. */
+    long head() {
+        return idOf(snapshots.get(snapshots.size() - 1));
+    }
+
+    boolean isFromKafkaConnect() {
+        Progress progress = toAppend().progress();
+        return progress != null && progress.app().startsWith(KAFKA_APP);
     }
 
     static long idOf(JsonNode snapshot) {
@@ -80,7 +97,7 @@ record AppendRequest(
      */
     String key() {
         String list = snapshots.get(snapshots.size() - 1).path("manifest-list").asText();
-        return "iceberg-" + KeySearch.hash(head + " " + list.replaceFirst("/snap-" + head + "-\\d+-", "/"));
+        return "iceberg-" + KeySearch.hash(head() + " " + list.replaceFirst("/snap-" + head() + "-\\d+-", "/"));
     }
 
     StockAppend toAppend() {
@@ -95,9 +112,18 @@ record AppendRequest(
         if (streams.stream().map(Progress::batch).distinct().count() > 1) {
             throw refusal("batches of several epochs in one transaction");
         }
-        // A table's last sequence number is its version.
-        long baseVersion = snapshots.get(0).path("sequence-number").asLong() - 1;
-        return new StockAppend(baseVersion, streams.isEmpty() ? null : streams.get(streams.size() - 1), null);
+        long baseVersion = baseVersionOf(snapshots.get(0));
+        if (streams.isEmpty()) {
+            return new StockAppend(baseVersion, null, null);
+        }
+        Progress last = streams.get(streams.size() - 1);
+        boolean hasOtherRows = streams.size() < snapshots.size();
+        return new StockAppend(baseVersion, new Progress(last.app(), last.batch(), last.summary(), hasOtherRows), null);
+    }
+
+    /** A table's last sequence number is its version. */
+    private static long baseVersionOf(JsonNode first) {
+        return first.path("sequence-number").asLong() - 1;
     }
 
     private static JsonNode requireAppend(JsonNode snapshot, List<JsonNode> earlier) {
@@ -105,33 +131,36 @@ record AppendRequest(
         if (!operation.equals("append")) {
             throw refusal("the operation '" + operation + "'");
         }
-        if (!earlier.isEmpty()
-                && snapshot.path("parent-snapshot-id").asLong() != idOf(earlier.get(earlier.size() - 1))) {
-            throw refusal("a snapshot that is only staged");
+        long parent = earlier.isEmpty() ? baseVersionOf(snapshot) : idOf(earlier.get(earlier.size() - 1));
+        if (snapshot.path("parent-snapshot-id").asLong() != parent) {
+            throw refusal("a snapshot that does not follow the newest that its writer knew");
         }
         return snapshot;
     }
 
     private static @Nullable Progress progressIn(JsonNode summary) {
+        List<Progress> found = new ArrayList<>();
         if (summary.has(FLINK_CHECKPOINT)) {
             String job = summary.path(FLINK_JOB).asText() + "/"
                     + summary.path(FLINK_OPERATOR).asText();
-            return new Progress(
-                    "iceberg/flink/" + job, null, only(summary, FLINK_JOB, FLINK_OPERATOR, FLINK_CHECKPOINT));
+            found.add(new Progress(
+                    "iceberg/flink/" + job, null, only(summary, FLINK_JOB, FLINK_OPERATOR, FLINK_CHECKPOINT)));
         }
         if (summary.has(SPARK_QUERY) && summary.has(SPARK_EPOCH)) {
-            return numbered("iceberg/spark/", summary, SPARK_QUERY, SPARK_EPOCH);
+            found.add(numbered("iceberg/spark/", summary, SPARK_QUERY, SPARK_EPOCH));
         }
         if (summary.has(APP) || summary.has(EPOCH)) {
-            return numbered("iceberg/app/", summary, APP, EPOCH);
+            found.add(numbered("iceberg/app/", summary, APP, EPOCH));
         }
-        return summary.properties().stream()
-                .map(Map.Entry::getKey)
-                .filter(name -> name.startsWith(KAFKA_OFFSETS))
-                .map(name -> new Progress(
-                        "iceberg/kafka/" + name.substring(KAFKA_OFFSETS.length()), null, only(summary, name)))
-                .findFirst()
-                .orElse(null);
+        summary.forEachEntry((name, value) -> {
+            if (name.startsWith(KAFKA_OFFSETS)) {
+                found.add(new Progress(KAFKA_APP + name.substring(KAFKA_OFFSETS.length()), null, only(summary, name)));
+            }
+        });
+        if (found.size() > 1) {
+            throw refusal("a snapshot with the positions of several streams");
+        }
+        return found.isEmpty() ? null : found.get(0);
     }
 
     private static Progress numbered(String kind, JsonNode summary, String name, String number) {

@@ -40,34 +40,23 @@ record Appends(Resources resources, WaitingThreads readers) {
     }
 
     /** Returns a version that holds the request's rows. */
-    long commit(Table table, AppendRequest request, Sender sender) {
+    long commit(Table table, AppendRequest request, Sender sender, boolean isPyIceberg) {
         TableInfo info = table.describe(At.newest());
-        if (request.tableUuid() != null && !request.tableUuid().equalsIgnoreCase(TableMetadata.uuidOf(info))) {
-            throw LedgerlineException.conflict(
-                    "The name '" + table.name() + "' has passed to another table since it was loaded. Load it again.",
-                    info.version());
-        }
-        if (request.snapshots().isEmpty()) {
-            // A client that retries, and finds its own id, only asks to make it the newest. No id is shown before it
-            // lands.
-            if (request.head() <= info.version()) {
-                throw AppendRequest.refusal("a rollback");
-            }
-            return info.version();
-        }
+        request.requirements().requireSameTable(table.name(), info);
         CommitOptions options =
                 CommitOptions.NONE.withIdempotencyKey(request.key()).withSender(sender);
-        return table.appendStock(() -> read(table, info, request), options, request.toAppend())
+        return table.appendStock(() -> read(table, info, request, isPyIceberg), options, request.toAppend())
                 .version();
     }
 
-    private Change read(Table table, TableInfo info, AppendRequest request) {
+    private Change read(Table table, TableInfo info, AppendRequest request, boolean isPyIceberg) {
         if (!areAllowed(info)) {
             throw new LedgerlineException(
                     ErrorCode.FORBIDDEN,
                     "To Iceberg's writers this table is read-only. Allow their appends with 'ledgerline alter %s --property %s=true'."
                             .formatted(table.name(), TableProperties.ICEBERG_APPENDS));
         }
+        request.requirements().requireSameNumbers(info, isPyIceberg);
         try (ChangeBuilder builder = table.newChange(ActionSchema.of(info.definition()))) {
             // S3 without the disk cache, which is for metadata. Opening a directory would read the list of mounts.
             Store own = table.folder();

@@ -146,23 +146,25 @@ public final class IcebergCatalog {
         int snapshots = "refs".equals(listing) || (listing == null && OwnSnapshot.of(exchange) != null)
                 ? TableMetadata.RECENT_SNAPSHOTS
                 : TableMetadata.ALL_SNAPSHOTS;
-        exchange.runIn(lanes.tasks(), () -> {
-            Table table = name.open(ledger, exchange);
-            MarkedVersion version = table.describeWithMarks(name.at());
-            if (LoadedVersion.isOnlyListing(exchange)) {
-                version = LoadedVersion.of(exchange, version.info())
-                        .map(table::describeWithMarks)
-                        .orElse(version);
-            } else {
-                LoadedVersion.remember(exchange, OUR_TABLES, version.info());
-            }
-            send(
-                    exchange,
-                    table,
-                    version,
-                    new Audience(
-                            snapshots, Reader.isPyIceberg(exchange), name.at().isNewest(), OwnSnapshot.of(exchange)));
-        });
+        exchange.runIn(
+                lanes.tasks(),
+                () -> name.withFormerToo(ledger, exchange, table -> load(exchange, table, name.at(), snapshots)));
+    }
+
+    private void load(Exchange exchange, Table table, At at, int snapshots) {
+        MarkedVersion version = table.describeWithMarks(at);
+        if (LoadedVersion.isOnlyListing(exchange)) {
+            version = LoadedVersion.of(exchange, version.info())
+                    .map(table::describeWithMarks)
+                    .orElse(version);
+        } else {
+            LoadedVersion.remember(exchange, OUR_TABLES, version.info());
+        }
+        send(
+                exchange,
+                table,
+                version,
+                new Audience(snapshots, Reader.isPyIceberg(exchange), at.isNewest(), OwnSnapshot.of(exchange)));
     }
 
     private void updateTable(Exchange exchange) {
@@ -172,19 +174,22 @@ public final class IcebergCatalog {
                 throw AppendRequest.refusal("a change to an earlier version");
             }
             AppendRequest request = AppendRequest.of(body);
-            Table table = name.open(ledger, exchange);
-            OwnSnapshot own = new OwnSnapshot(
-                    request.head(),
-                    appends.commit(table, request, exchange.access().sender()));
-            own.remember(exchange, LoadedVersion.pathOf(exchange, OUR_TABLES));
-            MarkedVersion version = table.describeWithMarks(At.newest());
-            LoadedVersion.remember(exchange, OUR_TABLES, version.info());
-            send(
-                    exchange,
-                    table,
-                    version,
-                    new Audience(TableMetadata.RECENT_SNAPSHOTS, Reader.isPyIceberg(exchange), true, own));
+            if (request.isFromKafkaConnect()) {
+                name.withFormerToo(ledger, exchange, table -> append(exchange, table, request));
+            } else {
+                append(exchange, name.open(ledger, exchange), request);
+            }
         });
+    }
+
+    private void append(Exchange exchange, Table table, AppendRequest request) {
+        boolean isPyIceberg = Reader.isPyIceberg(exchange);
+        OwnSnapshot own = new OwnSnapshot(
+                request.head(), appends.commit(table, request, exchange.access().sender(), isPyIceberg));
+        own.remember(exchange, LoadedVersion.pathOf(exchange, OUR_TABLES));
+        MarkedVersion version = table.describeWithMarks(At.newest());
+        LoadedVersion.remember(exchange, OUR_TABLES, version.info());
+        send(exchange, table, version, new Audience(TableMetadata.RECENT_SNAPSHOTS, isPyIceberg, true, own));
     }
 
     private void send(Exchange exchange, Table table, MarkedVersion version, Audience audience) {

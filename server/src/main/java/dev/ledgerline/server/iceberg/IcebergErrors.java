@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.core.commit.StockAppend;
 import dev.ledgerline.server.http.MediaTypes;
@@ -9,8 +10,8 @@ import java.util.Map;
 /**
  * Errors in the form that Iceberg's clients read. They choose an exception by its code and its type.
  *
- * @param ofCommit Spark deletes its files when a commit gets a code below 500, even for a token that was revoked after an
- *     earlier copy had landed. So only a final refusal has such a code in its body, whatever the reply's status is
+ * @param ofCommit Spark deletes its files when a commit gets one of the usual codes below 500, though an earlier request may
+ *     have committed them. So whatever the reply's status is, its body names an exception after which Java's writers keep them
  */
 record IcebergErrors(boolean ofCommit) implements Problem.Format {
     static final String NO_SUCH_NAMESPACE = "There is no such namespace";
@@ -22,9 +23,17 @@ record IcebergErrors(boolean ofCommit) implements Problem.Format {
 
     @Override
     public byte[] encode(Problem problem) {
-        int code = ofCommit && !problem.detail().endsWith(StockAppend.FINAL) ? 500 : problem.status();
-        return Json.toBytes(
-                Map.of("error", Map.of("message", problem.detail(), "type", typeOf(problem), "code", code)));
+        if (!ofCommit) {
+            return encode(problem, typeOf(problem), problem.status());
+        }
+        // A conflict often means that the rows have landed under another key.
+        return problem.detail().endsWith(StockAppend.FINAL) && problem.code() != ErrorCode.CONFLICT
+                ? encode(problem, "IllegalArgumentException", 400)
+                : encode(problem, typeOf(problem), 500);
+    }
+
+    private static byte[] encode(Problem problem, String type, int code) {
+        return Json.toBytes(Map.of("error", Map.of("message", problem.detail(), "type", type, "code", code)));
     }
 
     private static String typeOf(Problem problem) {

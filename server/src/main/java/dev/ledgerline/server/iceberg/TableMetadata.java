@@ -23,6 +23,7 @@ import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.routes.JsonList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -154,7 +155,7 @@ final class TableMetadata {
             specs.addObject().put("spec-id", specId + 1).putArray("fields");
         }
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
-        putProperties(metadata.putObject("properties"), stubList != null);
+        putProperties(metadata.putObject("properties"), stubList != null, audience.isPyIceberg);
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", info.version());
         String absentList = info.location() + "/" + FOLDER + "read-only-catalog-without-manifests.avro";
         new Snapshots(info, columns, stubList == null ? absentList : stubList)
@@ -162,14 +163,14 @@ final class TableMetadata {
         return metadata;
     }
 
-    private void putProperties(ObjectNode properties, boolean takesAppends) {
+    private void putProperties(ObjectNode properties, boolean takesAppends, boolean forPyIceberg) {
         properties.put("schema.name-mapping.default", schema.nameMapping().toString());
         // To Iceberg's cleanup every data file would be an orphan.
         properties.put("gc.enabled", "false");
         if (takesAppends) {
             StockFolders folders = StockFolders.of(info.id());
             properties
-                    .put("write.data.path", info.location() + "/" + folders.data())
+                    .put("write.data.path", info.location() + "/" + folders.data() + (forPyIceberg ? "" : newFolder()))
                     .put("write.metadata.path", info.location() + "/" + folders.manifests())
                     .put("write.parquet.compression-codec", "zstd")
                     .put("commit.manifest-merge.enabled", "false");
@@ -179,6 +180,16 @@ final class TableMetadata {
                     "write.format.default",
                     "none, since Ledgerline's Iceberg catalog is read-only for a table without iceberg.appends=true");
         }
+    }
+
+    /**
+     * A Spark stream that starts again overwrites the files of its last batch, whose commit may have landed or be on its
+     * way. So each load, even of the same version, has a folder of its own. They sort by age.
+     */
+    private String newFolder() {
+        HexFormat hex = HexFormat.of();
+        return "/" + hex.toHexDigits(info.version(), 10) + "-"
+                + hex.toHexDigits(UUID.randomUUID().getLeastSignificantBits());
     }
 
     /** Each is made when it is taken. A client takes only snapshots from the longer list, so these cover that too. */

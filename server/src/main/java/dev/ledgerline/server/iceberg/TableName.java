@@ -1,13 +1,19 @@
 package dev.ledgerline.server.iceberg;
 
+import static java.util.function.Predicate.isEqual;
+import static java.util.function.Predicate.not;
+
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.FormerNames;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.routes.Tables;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.function.Consumer;
 
 /**
  * A table as an Iceberg client names it. Metadata can list only the last few of a week's millions of versions, so
@@ -18,6 +24,32 @@ record TableName(String table, At at) {
     Table open(Ledger ledger, Exchange exchange) {
         Tables.admit(ledger, exchange, table);
         return ledger.table(table);
+    }
+
+    /**
+     * Like {@link #open}, but follows a rename that has left the name free. Kafka Connect keeps its uncommitted files under
+     * the name that it wrote them for, drops them if that is not found, and stops for good at any other error.
+     */
+    void withFormerToo(Ledger ledger, Exchange exchange, Consumer<Table> use) {
+        FormerNames.Found tried = null;
+        while (true) {
+            try {
+                String name = tried == null ? table : tried.name();
+                Tables.admit(ledger, exchange, name);
+                use.accept(ledger.table(name, tried == null ? null : tried.tableId()));
+                return;
+            } catch (LedgerlineException e) {
+                if (e.code() != ErrorCode.NOT_FOUND || !at.isNewest() || Reader.isPyIceberg(exchange)) {
+                    throw e;
+                }
+                tried = ledger.follow(table).filter(not(isEqual(tried))).orElseThrow(() -> e);
+                if (!exchange.access().covers(tried.name())) {
+                    throw new LedgerlineException(
+                            ErrorCode.FORBIDDEN,
+                            "The table " + table + " was renamed, and this token does not cover its new name.");
+                }
+            }
+        }
     }
 
     static TableName parse(String name) {

@@ -24,7 +24,7 @@ class AppendRequestTest {
 
     private static StockAppend transaction(String... epochs) {
         return new AppendRequest(
-                        Stream.of(epochs).map(AppendRequestTest::snapshot).toList(), 1, null)
+                        Stream.of(epochs).map(AppendRequestTest::snapshot).toList(), new Requirements(null, Map.of()))
                 .toAppend();
     }
 

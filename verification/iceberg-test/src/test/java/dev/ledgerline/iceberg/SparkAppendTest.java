@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -19,8 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.apache.spark.sql.Dataset;
@@ -114,8 +118,50 @@ class SparkAppendTest extends StockSpark {
     }
 
     @Test
+    void noTwoLoadsShareAFolderSinceAStreamThatStartsAgainRepeatsItsFileNames() throws Exception {
+        create("restarted", PLAIN, "");
+
+        assertThat(load("restarted").locationProvider().newDataLocation("batch-0.parquet"))
+                .isNotEqualTo(load("restarted").locationProvider().newDataLocation("batch-0.parquet"));
+    }
+
+    @Test
+    void noRefusalHasAWriterDeleteFilesThatAnEarlierAppendCommitted() throws Exception {
+        spark.sql("INSERT INTO " + create("again", PLAIN, "part") + " " + PLAIN);
+        List<org.apache.iceberg.DataFile> files = filesOf("again");
+        client.table("again").restore(0, CommitOptions.NONE);
+
+        for (String branch : List.of("main", "other")) {
+            AppendFiles repeat = load("again").newAppend().toBranch(branch);
+            files.forEach(repeat::appendFile);
+            assertThatThrownBy(repeat::commit)
+                    .isNotInstanceOf(CleanableFailure.class)
+                    .hasMessageContaining("Do not delete");
+        }
+    }
+
+    @Test
+    void kafkaConnectAloneCommitsItsBacklogUnderATablesFormerName() throws Exception {
+        create("former", PLAIN, "");
+        client.table("former").renameTo("between");
+        client.table("between").renameTo("present");
+        create("between", PLAIN, "");
+
+        load("former")
+                .newAppend()
+                .set("kafka.connect.offsets.control.group", "{\"0\":7}")
+                .commit();
+
+        assertThatThrownBy(() -> spark.sql("INSERT INTO former " + PLAIN)).hasStackTraceContaining("renamed");
+        assertThatThrownBy(() -> fromSpark("SELECT * FROM former")).hasStackTraceContaining("renamed");
+        assertThat(client.table("present").describe().version()).isOne();
+        client.table("present").drop();
+        assertThatThrownBy(() -> load("former")).hasMessageContaining("cannot be found");
+    }
+
+    @Test
     void aWritersRefreshListsFewSnapshotsButEachStreamsMark() throws Exception {
-        Table table = Spark3Util.loadIcebergTable(spark, create("marked", PLAIN, ""));
+        Table table = load(create("marked", PLAIN, ""));
         table.newAppend()
                 .set("kafka.connect.offsets.control.group", "{\"0\":7}")
                 .commit();
@@ -173,7 +219,7 @@ class SparkAppendTest extends StockSpark {
             }
         }
 
-        assertThat(planned("checked"))
+        assertThat((long) filesOf("checked").size())
                 .isEqualTo(client.table("checked").describe().liveFiles());
 
         Files.copy(misfit, location.resolve("own.parquet"));
@@ -181,12 +227,18 @@ class SparkAppendTest extends StockSpark {
                 .withPartitionValues(Map.of("ok", "true"))
                 .withStats("{\"numRecords\":1}");
         client.table("checked").commit(Actions.of(List.of(unchecked), List.of()));
-        assertThatThrownBy(() -> planned("checked")).hasMessageContaining("own.parquet stores the column 'id'");
+        assertThatThrownBy(() -> filesOf("checked")).hasMessageContaining("own.parquet stores the column 'id'");
     }
 
-    private static long planned(String table) throws Exception {
-        try (var tasks = Spark3Util.loadIcebergTable(spark, table).newScan().planFiles()) {
-            return StreamSupport.stream(tasks.spliterator(), false).count();
+    private static Table load(String table) throws Exception {
+        return Spark3Util.loadIcebergTable(spark, table);
+    }
+
+    private static List<org.apache.iceberg.DataFile> filesOf(String table) throws Exception {
+        try (var tasks = load(table).newScan().planFiles()) {
+            return StreamSupport.stream(tasks.spliterator(), false)
+                    .map(FileScanTask::file)
+                    .toList();
         }
     }
 
