@@ -86,7 +86,7 @@ class ChangedRows:
 
     def _key_of(self, commit: Commit) -> list[str] | None:
         if commit.merge_key is None:
-            return [] if commit.operation == "update" else None
+            return None
         stated = {name.lower() for name in commit.merge_key}
         then = columns_of(self._routes.describe(commit.version))
         stored = {column.physical_name for column in then if column.name.lower() in stated}

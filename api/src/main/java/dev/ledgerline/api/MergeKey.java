@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public final class MergeKey {
     private static final int MOST_CHARACTERS = 1024;
 
+    /** That of an update, which matches each row with itself. */
+    public static final List<String> OF_UPDATE = List.of();
+
     private MergeKey() {}
 
     /** Null if there are no columns, or too many to state. */
@@ -18,8 +21,7 @@ public final class MergeKey {
 
     public static void requireValid(@Nullable List<String> columns) {
         if (columns != null
-                && (columns.isEmpty()
-                        || columns.stream().anyMatch(Objects::isNull)
+                && (columns.stream().anyMatch(Objects::isNull)
                         || isTooLong(columns)
                         || !StandardCharsets.UTF_8.newEncoder().canEncode(String.join(",", columns)))) {
             throw LedgerlineException.badRequest(

@@ -2,6 +2,7 @@ package dev.ledgerline.cli;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
@@ -24,9 +25,6 @@ import java.util.function.Consumer;
  */
 abstract class OlderFiles {
     private static final int AT_ONCE = 1_000;
-
-    /** It also keeps Delta's records of files that no version here has listed. */
-    private static final String IMPORT = "import";
 
     private final DataFileCheck check =
             ServiceLoader.load(DataFileCheck.class).findFirst().orElseThrow();
@@ -93,9 +91,9 @@ abstract class OlderFiles {
             TableInfo info = describe(version);
             List<CommitInfo> page = history(version + 1);
             for (; !page.isEmpty(); page = history(page.get(page.size() - 1).version())) {
+                // An import also keeps Delta's records of files that no version here has listed.
                 Optional<String> loss = page.stream()
-                        .filter(commit ->
-                                commit.removed() > 0 && !commit.operation().equals(IMPORT))
+                        .filter(commit -> commit.removed() > 0 && commit.kind() != CommitKind.IMPORT)
                         .flatMap(commit -> lossAt(info, commit).stream())
                         .findFirst();
                 if (loss.isPresent()) {

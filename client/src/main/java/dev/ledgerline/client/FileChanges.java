@@ -151,8 +151,8 @@ public final class FileChanges implements Iterator<FileChange> {
 
     private @Nullable List<String> keyOf(CommitInfo commit) {
         List<String> stated = commit.mergeKey();
-        if (stated == null) {
-            return commit.operation().equals("update") ? List.of() : null;
+        if (stated == null || stated.isEmpty()) {
+            return stated;
         }
         List<String> present = table.describe(At.version(commit.version())).schema().stream()
                 .filter(then -> stated.stream().anyMatch(then.name()::equalsIgnoreCase))

@@ -201,10 +201,12 @@ class LogReplayTest {
         assertThat(workspace.withLedger(Ledger::tables)).isEmpty();
     }
 
-    @Test
-    void catchingUpIsRefusedOnceTheTableHasCommitsOfItsOwn() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "import"})
+    void catchingUpIsRefusedOnceTheTableHasCommitsOfItsOwn(String label) throws IOException {
         workspace.importFrom(source);
-        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).commit(Change.EMPTY, CommitOptions.NONE));
+        workspace.withLedger(
+                ledger -> ledger.table(Workspace.TABLE).commit(Change.EMPTY, CommitOptions.NONE.withOperation(label)));
         commit(1, add("a", 1));
 
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("commits of its own");

@@ -4,6 +4,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeKey;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
@@ -59,7 +60,11 @@ record Commit(
         String author = SparkSession.active().sparkContext().sparkUser();
         CommitResult result;
         try {
-            result = send(change, options.withAuthor(author).withMergeKey(MatchedColumns.find()));
+            result = send(
+                    change,
+                    options.withAuthor(author)
+                            .withMergeKey(
+                                    effect.operation().equals("update") ? MergeKey.OF_UPDATE : MatchedColumns.find()));
         } catch (Refusal refusal) {
             // After any other failure the commit may yet land, and would need its files.
             if (refusal.code() == ErrorCode.CONFLICT && !refusal.followsLostReply()) {

@@ -8,8 +8,10 @@ import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.WidenedDecimals;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -43,6 +45,26 @@ public final class ActionDigest {
             sums[leaves] += sum(hashes, ADD);
             byLeaf.getOrDefault(leaves, List.of()).forEach(stream -> fold(rows.vector(stream), stream.code(), hashes));
         }
+    }
+
+    /**
+     * Of the paths and those statistics alone, for comparing entries. A decimal's bounds count the same before and after
+     * it is widened.
+     */
+    public static long ofStatistics(RowBatch rows, Predicate<StreamId> among) {
+        long[] hashes = new long[rows.rows()];
+        fold(rows.paths(), -1, hashes);
+        for (StreamId stream : rows.streams()) {
+            if (among.test(stream)) {
+                Vector values = rows.vector(stream);
+                if (values instanceof LongVector narrow) {
+                    values = new Int128Vector();
+                    WidenedDecimals.copy(narrow, values);
+                }
+                fold(values, stream.ofAnyKind().code(), hashes);
+            }
+        }
+        return sum(hashes, ADD);
     }
 
     private static long of(RowBatch rows, long kind) {

@@ -29,7 +29,11 @@ public final class RowSteps {
         RowBatch batch = new RowBatch();
         StoredVectors vectors = new StoredVectors();
         for (int from = run.partFirstRow(part), to; from < end; from = to) {
-            to = from + vectors.rowsInStep(run, from, (int) Math.min(rows, end - from));
+            to = (int) Math.min(from + rows, end);
+            if (masked.dead().within(from, to).getCardinality() == to - from) {
+                continue;
+            }
+            to = from + vectors.rowsInStep(run, from, to - from);
             RoaringBitmap live = RoaringBitmap.bitmapOfRange(from, to);
             masked.dead().removeFrom(live);
             batch.clear();

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param alteration a change of the table's definition that comes with it
  * @param restoredVersion the version that it brings back
  * @param merge the merge that it ends
- * @param imported whether it may remove paths that are not live, to keep the removal records of another log
+ * @param imported whether it comes from an import, which may remove paths that are not live, to keep the removal records of another log
  * @param schemaId that of the columns that its actions were read by, if the table may have had others by then
  * @param checkedSlot as of which it was too young for its key to have been forgotten
  * @param stock if one of Iceberg's writers sent it
@@ -109,7 +110,7 @@ public record CommitRequest(
     }
 
     public CommitRequest importing() {
-        return new CommitRequest(tableId, change, options, key, null, null, null, true, null, null, null);
+        return new CommitRequest(tableId, change, options, key, alteration, null, null, true, null, null, null);
     }
 
     public CommitRequest readBySchema(int id) {
@@ -180,16 +181,23 @@ public record CommitRequest(
         }
     }
 
+    CommitKind kind() {
+        if (imported) {
+            return CommitKind.IMPORT;
+        } else if (alteration != null) {
+            return CommitKind.ALTER;
+        } else if (restoredVersion != null) {
+            return CommitKind.RESTORE;
+        }
+        return merge == null ? CommitKind.COMMIT : CommitKind.MERGE;
+    }
+
     /** What the history calls it. */
     String operation(boolean hasVectors) {
         if (options.operation() != null) {
             return options.operation();
-        } else if (alteration != null) {
-            return "alter";
-        } else if (restoredVersion != null) {
-            return "restore";
-        } else if (merge != null) {
-            return "merge";
+        } else if (kind() != CommitKind.COMMIT) {
+            return kind().toString();
         }
         return change.removes().isEmpty() && !hasVectors ? "append" : "commit";
     }

@@ -100,7 +100,8 @@ public final class Committer {
         private final LastingRefusal refusal;
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
-        private final VectorCheck vectors;
+        private final Replacements replacements;
+        private final Revivals revivals;
         private final Expiry expiry;
         private final Tagging tagging;
         private final SingleUse singleUse;
@@ -110,6 +111,7 @@ public final class Committer {
         /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
         private @Nullable LedgerlineException expired;
 
+        private boolean isCovered;
         private long preparedMillis;
         private CommitResult result = CommitResult.at(0);
 
@@ -123,7 +125,8 @@ public final class Committer {
             this.refusal = new LastingRefusal(table.storage(), request);
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
-            this.vectors = new VectorCheck(table.storage(), request, resolution);
+            this.replacements = new Replacements(table.storage(), request, resolution);
+            this.revivals = new Revivals(table.storage(), change.adds(), resolution.adds());
             this.expiry = new Expiry(table.versions(), request.alteration());
             this.tagging = Tagging.of(request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
@@ -175,6 +178,7 @@ public final class Committer {
             vacuumed.objectionIn(state);
             expiry.prepare(recent);
             resolution.adds().search(removalsToAvoid(state));
+            revivals.countIn(state);
             if (isLarge()) {
                 foundRows.resize(
                         resolution.adds().foundBytes() + resolution.removes().foundBytes());
@@ -182,7 +186,7 @@ public final class Committer {
             try {
                 tagging.requireRetained(table.versions(), state);
                 singleUse.advance(table.head().peek());
-                followRead();
+                state = followRead();
             } catch (LedgerlineException e) {
                 if (e.code() != ErrorCode.VERSION_EXPIRED
                         && !hasReadOtherColumns(table.head().peek())) {
@@ -190,7 +194,7 @@ public final class Committer {
                 }
                 expired = e;
             }
-            vectors.judge(table.head().peek(), readCheck);
+            replacements.judge(state, readCheck);
             gate.pass();
             preparedMillis = table.clock().latestMillis();
         }
@@ -208,25 +212,37 @@ public final class Committer {
             return state;
         }
 
-        private void followRead() {
+        /** Returns the state that it has reached. */
+        private TableState followRead() {
             Long readVersion = options.readVersion();
             if (readCheck == null && readVersion != null) {
                 readCheck = startReadCheck(readVersion);
             }
+            TableState state = table.head().peek();
             if (readCheck != null) {
-                readCheck.advance(table.head().peek());
+                if (!isCovered) {
+                    readCheck.cover(state, resolution.adds());
+                    if (state.definition().mayHaveDeletionVectors()) {
+                        // A merge that rewrites a file which it has not planned could bring deleted rows back.
+                        readCheck.cover(state, resolution.removes());
+                    }
+                    isCovered = true;
+                }
+                readCheck.advance(state);
                 readCheck.touchesMoved(resolution);
             }
+            return state;
         }
 
         @Override
         public boolean isPreparedFor(TableState draft) {
             boolean quick = !checkpointer.isBehind(draft, inlineBytes)
-                    && resolution.probesLeft(draft.files())
+                    && resolution.probesLeft(draft.files()) + revivals.probesLeft(draft)
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && (vacuumed.isPreparedFor(draft) || isStale(draft))
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
-                    && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS);
+                    && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS)
+                    && (isStale(draft) || replacements.isPreparedFor(draft));
             return quick || isDecided(draft);
         }
 
@@ -266,7 +282,8 @@ public final class Committer {
                 return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis));
             }
             requireAdmissible(draft);
-            VectorCheck.Verdict joined = vectors.require(draft, readCheck);
+            Replacements.Verdict joined = replacements.require(draft, readCheck);
+            Long revived = revivals.countIn(draft);
             result = CommitResult.at(draft.version() + 1);
             Entry commit = new Entry.Commit(
                     result.version(),
@@ -283,7 +300,9 @@ public final class Committer {
                     epoch,
                     StockAppend.makeRoomFor(epoch, draft),
                     joined.vectors(),
-                    options.mergeKey());
+                    options.mergeKey(),
+                    request.kind(),
+                    revived == null ? null : new Entry.Effect(revived, joined.marked(), joined.restated()));
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
@@ -396,9 +415,11 @@ public final class Committer {
                 Allowance.Share memory = planner.holdSelection(
                         ReadCheck.mostBytes(table.at(head, readVersion).files()) + where.retainedBytes());
                 readMemory = memory;
-                ReadCheck check = ReadCheck.ofPlan(
-                                table, planner, head, readVersion, where.condition(), options.serializable())
-                        .andPaths(head, resolution.removes());
+                ReadCheck check =
+                        ReadCheck.ofPlan(table, planner, head, readVersion, where.condition(), options.serializable());
+                check.cover(head, resolution.adds());
+                check.cover(head, resolution.removes());
+                isCovered = true;
                 memory.keep(2 * check.retainedBytes() + where.retainedBytes());
                 return check;
             }

@@ -15,6 +15,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Resolution;
+import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
@@ -103,13 +104,24 @@ public final class ReadCheck {
                         .sum();
     }
 
-    /** Counts the files at the read version that have one of {@code paths} as planned too. Comes before any advance. */
-    ReadCheck andPaths(TableState head, PathSet paths) {
+    /** Counts the files of the read version that have one of {@code paths} as planned too. */
+    void cover(TableState head, PathSet paths) {
         Snapshot files = table.at(head, readVersion).files();
-        paths.liveRowsIn(files)
-                .forEach(rows ->
-                        plan(Objects.requireNonNull(files.find(rows.run())).ref(), rows.rows()));
-        return this;
+        ReadCheck others = new ReadCheck(table, planner, readVersion, where, serializable);
+        for (Rows ended : paths.liveRowsIn(files)) {
+            RoaringBitmap rows = ended.rows().clone();
+            planned.stream().filter(some -> some.run.id().equals(ended.run())).forEach(some -> {
+                rows.andNot(some.rows);
+                rows.andNot(some.moved);
+            });
+            others.plan(Objects.requireNonNull(files.find(ended.run())).ref(), rows);
+        }
+        if (!others.planned.isEmpty() && checkedVersion > readVersion) {
+            advance(head);
+            others.advance(head);
+        }
+        planned.addAll(others.planned);
+        conflict = conflict == null ? others.conflict : conflict;
     }
 
     /** The heap that it holds beside its condition. */
@@ -168,11 +180,11 @@ public final class ReadCheck {
         }
     }
 
-    /** The entries, as they were read, of the planned files whose deletion vectors have grown since. */
-    List<MaskedRun> markedFiles() {
+    /** The entries, as they were read, of the planned files with these paths whose deletion vectors have grown since. */
+    List<MaskedRun> markedAmong(PathSet paths) {
         return planned.stream()
                 .filter(files -> !files.marked.isEmpty())
-                .map(files -> storage.openOnly(files.run, files.marked))
+                .map(files -> storage.openOnly(files.run, RoaringBitmap.and(files.marked, paths.rowsIn(files.run))))
                 .toList();
     }
 
@@ -208,13 +220,13 @@ public final class ReadCheck {
         List<Planned> atRisk = commit.killed().isEmpty()
                 ? List.of()
                 : planned.stream().filter(files -> !intact.contains(files)).toList();
-        if (change.dataChange() && commit.vectors() != null && commit.vectors().onlyDelete()) {
+        if (commit.changesData() && commit.vectors() != null && commit.vectors().onlyDelete()) {
             return examineMarking(commit, atRisk);
         }
         List<RoaringBitmap> ended = atRisk.isEmpty() ? List.of() : endedAmong(atRisk, change);
         boolean endsPlanned = ended.stream().anyMatch(rows -> !rows.isEmpty());
         // A commit that ends no file has rearranged nothing, whatever it says.
-        if (change.dataChange() || commit.killed().isEmpty()) {
+        if (commit.changesData() || commit.killed().isEmpty()) {
             if (endsPlanned) {
                 return endedPlanned(commit);
             }

@@ -193,6 +193,8 @@ final class Restore implements Proposal {
                 new Change(undo.adds(), undo.removes(), true, request.change().digest());
         change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
         version = draft.version() + 1;
+        List<Rows> ended = knowsKilledIn(draft) ? killed : undo.killedIn(draft.files());
+        long revived = change.addCount() + change.removeCount() - Rows.count(ended);
         return new Entry.Commit(
                 version,
                 timeMillis,
@@ -200,12 +202,16 @@ final class Restore implements Proposal {
                 request.options().author(),
                 request.options().sender().token(),
                 change,
-                knowsKilledIn(draft) ? killed : undo.killedIn(draft.files()),
+                ended,
                 request.key(),
                 true,
                 null,
                 null,
                 null,
-                epochs.equals(draft.epochs()) ? null : epochs);
+                epochs.equals(draft.epochs()) ? null : epochs,
+                null,
+                null,
+                request.kind(),
+                new Entry.Effect(revived, 0, 0));
     }
 }

@@ -1,7 +1,10 @@
 package dev.ledgerline.core.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ledgerline.api.CommitEffect;
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Envelope;
@@ -14,6 +17,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that happened to a table. Only {@link Created} and {@link Commit} have a version. */
@@ -97,6 +101,8 @@ public sealed interface Entry {
      * @param merge the merge that it ends
      * @param restoredEpochs the last epoch of every streaming writer from now on, if a restore changes them or old marks give way
      * @param vectors null unless it brings new deletion vectors
+     * @param kind null before format 4
+     * @param effect null before format 4, or if damage hid it
      */
     @Tag("commit")
     record Commit(
@@ -114,9 +120,11 @@ public sealed interface Entry {
             @Tag("e") @Nullable Epoch epoch,
             @Tag("r") @Nullable Map<String, Epoch> restoredEpochs,
             @Tag("z") @Nullable Vectors vectors,
-            @Tag("j") @Nullable List<String> mergeKey)
+            @Tag("j") @Nullable List<String> mergeKey,
+            @Tag("w") @Nullable CommitKind kind,
+            @Tag("f") @Nullable Effect effect)
             implements Entry {
-        /** One without deletion vectors, or with only those of earlier versions. */
+        /** One with only what format 2 kept. */
         public Commit(
                 long version,
                 long timeMillis,
@@ -146,7 +154,26 @@ public sealed interface Entry {
                     epoch,
                     restoredEpochs,
                     null,
+                    null,
+                    null,
                     null);
+        }
+
+        /** One that takes rows away and has no file to put them in has deleted them, whatever its actions say. */
+        public boolean changesData() {
+            Effect known = Objects.requireNonNullElse(effect, Effect.NONE);
+            return change.dataChange()
+                    || (Rows.count(killed) > known.restated && change.addCount() == known.marked + known.restated);
+        }
+
+        private CommitKind knownKind() {
+            if (kind != null) {
+                return kind;
+            } else if (merge != null) {
+                return CommitKind.MERGE;
+            }
+            CommitKind labelled = CommitInfo.kindOfLabel(operation);
+            return definition != null && labelled != CommitKind.IMPORT ? CommitKind.ALTER : labelled;
         }
 
         public CommitInfo info() {
@@ -158,18 +185,30 @@ public sealed interface Entry {
                     token,
                     change.addCount(),
                     change.removeCount(),
-                    change.dataChange(),
+                    changesData(),
                     vectors == null ? 0 : vectors.files(),
                     Math.max(0, Rows.count(killed) - change.removeCount()),
-                    mergeKey);
+                    mergeKey,
+                    knownKind(),
+                    guarded,
+                    effect == null ? null : new CommitEffect(effect.revived, effect.marked, effect.restated));
         }
+    }
+
+    /** The stored form of {@link CommitEffect}. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Effect(
+            @Tag("v") long revived,
+            @Tag("m") long marked,
+            @Tag("s") long restated) {
+        public static final Effect NONE = new Effect(0, 0, 0);
     }
 
     /**
      * What the sequencer found of a commit's deletion vectors.
      *
      * @param files how many of its adds have one
-     * @param onlyDelete whether each add that has one replaces a live entry of the same file, and so brings no row
+     * @param onlyDelete whether each add that has one lengthens that of a live file, and says nothing else anew
      */
     record Vectors(@Tag("n") long files, @Tag("d") boolean onlyDelete) {}
 

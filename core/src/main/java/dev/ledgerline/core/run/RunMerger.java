@@ -9,6 +9,7 @@ import dev.ledgerline.core.runtime.Cores.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public final class RunMerger {
     private final Use use;
     private final Priority priority;
     private final long shareBytes;
+
+    /** If given, the one input whose keys count. It has all the paths. */
+    private @Nullable MaskedRun keySource;
 
     private RunMerger(
             Resources resources, long bornSlot, Duplicates policy, IntUnaryOperator flags, Use use, Priority priority) {
@@ -51,6 +55,27 @@ public final class RunMerger {
             Priority priority) {
         return new RunMerger(target.resources(), bornSlot, policy, IntUnaryOperator.identity(), use, priority)
                 .merge(oldestFirst, target, inlineLimitBytes);
+    }
+
+    /** A commit's runs as one, in which some rows have the entries of {@code amended}. All keep their keys. */
+    public static RunRef amend(
+            List<MaskedRun> runs, MaskedRun amended, Runs target, long bornSlot, int inlineLimitBytes) {
+        RunMerger merger = new RunMerger(
+                target.resources(),
+                bornSlot,
+                Duplicates.NEWEST_WINS,
+                IntUnaryOperator.identity(),
+                Use.COMMIT,
+                Priority.BACKGROUND);
+        try (Spill spill = target.resources().disk().newSpill()) {
+            Runs spilled = new Runs(spill, target.resources());
+            MaskedRun all = runs.size() == 1
+                    ? runs.get(0)
+                    : MaskedRun.whole(
+                            spilled.open(Objects.requireNonNull(merger.merge(runs, spilled, inlineLimitBytes))));
+            merger.keySource = all;
+            return Objects.requireNonNull(merger.pass(List.of(amended, all), target, inlineLimitBytes));
+        }
     }
 
     /** Like {@link #merge}, for adds that bring rows back: each changes data, whatever it did at first. */
@@ -125,7 +150,12 @@ public final class RunMerger {
     private @Nullable RunRef pass(List<MaskedRun> newestFirst, Runs target, int inlineLimitBytes) {
         try (RunOutput output = new RunOutput(target, bornSlot, inlineLimitBytes)) {
             writeParts(newestFirst, output);
-            MergedKeys.write(newestFirst, output, resources, use, priority == Priority.BACKGROUND);
+            MergedKeys.write(
+                    keySource == null ? newestFirst : List.of(keySource),
+                    output,
+                    resources,
+                    use,
+                    priority == Priority.BACKGROUND);
             return output.finish();
         }
     }

@@ -77,6 +77,11 @@ public record StreamId(Role role, int column, Kind kind) {
         return new StreamId(Role.PARTITION, partitionColumn, kind);
     }
 
+    /** Equal for the streams of one statistic before and after its column is widened. */
+    public StreamId ofAnyKind() {
+        return new StreamId(role, column, Kind.LONG);
+    }
+
     /** False for a role of a later release. A reader passes such a stream over, and a merge leaves it out. */
     static boolean isKnown(int code) {
         return roleIn(code) < ROLES.length && ROLES[roleIn(code)] != Role.KEYS;

@@ -34,7 +34,7 @@ public final class WidenedDecimals {
     }
 
     /** Sets the rows of {@code wide} that {@code narrow} has. */
-    static void copy(Vector narrow, Vector wide) {
+    public static void copy(Vector narrow, Vector wide) {
         for (int row = 0; row < narrow.size(); row++) {
             if (narrow.isPresent(row)) {
                 long value = ((LongVector) narrow).get(row);

@@ -101,8 +101,13 @@ public final class PathSet {
 
     /** Whether one of these paths is in one of {@code targets}. */
     public boolean meets(List<RunRef> targets) {
+        return !met(targets).isEmpty();
+    }
+
+    /** Those of {@code targets} that have one of these paths. */
+    public List<RunRef> met(List<RunRef> targets) {
         search(targets);
-        return targets.stream().anyMatch(target -> found.containsKey(target.id()));
+        return targets.stream().filter(target -> found.containsKey(target.id())).toList();
     }
 
     /** About how many keys are still to be probed before {@link #liveRowsIn} can answer. */
@@ -110,6 +115,15 @@ public final class PathSet {
         List<RunRef> targets = seemsAllFoundIn(snapshot)
                 ? List.of()
                 : unasked(fewKeys == null ? snapshot.refs() : candidatesIn(snapshot));
+        return probesFor(targets);
+    }
+
+    /** The same for {@link #search}. */
+    public long probesLeft(List<RunRef> targets) {
+        return probesFor(unasked(fewKeys == null ? targets : candidates(targets)));
+    }
+
+    private long probesFor(List<RunRef> targets) {
         return isCheaperFrom(targets) ? probesFrom(targets) : size * targets.size();
     }
 

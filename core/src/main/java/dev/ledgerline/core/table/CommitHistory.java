@@ -1,6 +1,8 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.CommitEffect;
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.run.Run;
@@ -96,7 +98,8 @@ final class CommitHistory {
     private CommitInfo creationInfo(TableState head) {
         Instant time =
                 Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
-        return new CommitInfo(0, time, "create", null, null, 0, 0, false, 0, 0, null);
+        return new CommitInfo(
+                0, time, "create", null, null, 0, 0, false, 0, 0, null, CommitKind.CREATE, false, CommitEffect.NONE);
     }
 
     private List<Run> open(List<RunRef> refs) {

@@ -233,13 +233,21 @@ final class Commits {
         return versionOf(request.importing());
     }
 
+    long adopt(TableChange change, CommitOptions options) {
+        return versionOf(alteration(change, options).importing());
+    }
+
     long alter(TableChange change, CommitOptions options) {
+        return versionOf(alteration(change, options));
+    }
+
+    private CommitRequest alteration(TableChange change, CommitOptions options) {
         if (change.changesNothing()) {
             throw LedgerlineException.badRequest(
                     "Give columns to add or change, a retention, properties, tags, indexColumns or keyColumns.");
         }
         CommitRequest request = CommitRequest.of(table.current().id(), Change.EMPTY, options, storage.platform());
-        return versionOf(request.altering(change));
+        return request.altering(change);
     }
 
     long restore(TableState head, long version, CommitOptions options) {

@@ -268,6 +268,11 @@ public final class Table {
         return resolver.serving(on -> on.commits().adopt(change, options));
     }
 
+    /** Like {@link #alter}, for an import. */
+    public long adopt(TableChange change, CommitOptions options) {
+        return resolver.serving(on -> on.commits().adopt(change, options));
+    }
+
     public long alter(TableChange change) {
         return alter(change, CommitOptions.NONE);
     }

@@ -72,17 +72,19 @@ final class MergePromises {
             return false;
         }
         Set<String> planned = new HashSet<>(planned(truth, write).keySet());
-        if (write.merge == null) {
-            edit.removes().stream()
-                    .filter(truth.model.at(readVersion)::containsKey)
-                    .forEach(planned::add);
-        }
+        (write.merge == null ? pathsOf(edit) : edit.adds().keySet())
+                .stream().filter(truth.model.at(readVersion)::containsKey).forEach(planned::add);
         for (Truth.Version later : truth.versionsAfter(readVersion)) {
             Set<String> ended = pathsOf(later.edit());
             ended.retainAll(planned);
             boolean endsAFile = !Collections.disjoint(
                     pathsOf(later.edit()), truth.model.at(later.number() - 1).keySet());
-            if (later.write().dataChange || !endsAFile) {
+            boolean onlyTakesRows = !later.edit().removes().isEmpty()
+                    && truth.model
+                            .at(later.number() - 1)
+                            .entrySet()
+                            .containsAll(later.edit().adds().entrySet());
+            if (later.write().dataChange || !endsAFile || onlyTakesRows) {
                 boolean guarded = later.write().options.readVersion() != null || later.write().restored != null;
                 boolean matches = later.edit().adds().values().stream().anyMatch(size -> size >= write.leastSizeRead);
                 if (!ended.isEmpty() || (matches && (guarded || write.options.serializable()))) {

@@ -50,7 +50,7 @@ class EarlyLookupTest {
         sequencer.resources.resources().cache().clear();
         List<StoreStep> steps = sequencer.store.recordSteps();
 
-        follower.commit(new Edit(Map.of("file-2", 77L), Set.of("file-5")));
+        follower.commit(new Edit(Map.of("file-2b", 77L), Set.of("file-5")));
 
         assertThat(files).hasSize(2);
         assertThat(steps).isNotEmpty().noneMatch(step -> files.stream().anyMatch(step.name()::endsWith));

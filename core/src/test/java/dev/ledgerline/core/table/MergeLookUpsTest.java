@@ -60,10 +60,10 @@ class MergeLookUpsTest {
     void theSequencerReadsNoResultAndNoRunOfTheTable() {
         String merge = open(2);
         follower.handIn(merge, 0, Edit.remove("file-5"));
-        follower.handIn(merge, 1, Edit.add("file-2", 77));
+        follower.handIn(merge, 1, Edit.add("file-2b", 77));
         tend();
 
-        assertCommitsWithoutReadingTheTable(sequencer, merge, new Edit(Map.of("file-2", 77L), Set.of("file-5")))
+        assertCommitsWithoutReadingTheTable(sequencer, merge, new Edit(Map.of("file-2b", 77L), Set.of("file-5")))
                 .noneMatch(step -> step.name().contains(".result-"));
     }
 

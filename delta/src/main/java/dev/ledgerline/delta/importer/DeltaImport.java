@@ -2,6 +2,7 @@ package dev.ledgerline.delta.importer;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeltaImport {
     static final String OPERATION = "import";
+    private static final int OLD_COMMITS = 100;
     private static final String REMEDY = " Import into a new table, or drop this one first.";
 
     private final Store source;
@@ -142,7 +144,7 @@ public final class DeltaImport {
         if (!newColumns.isEmpty()
                 || !definition.retention().equals(before.definition().retention())) {
             version =
-                    table.alter(new TableChange(newColumns, definition.retention()), options.withVersion(version + 1));
+                    table.adopt(new TableChange(newColumns, definition.retention()), options.withVersion(version + 1));
         }
         options = options.withAuthor(mark).withVersion(version + 1);
         // With an epoch that the table has, the commit would be skipped.
@@ -197,7 +199,7 @@ public final class DeltaImport {
         if (!source.location().equals(info.definition().root())) {
             throw conflict(name + "exists, and was not imported from " + source.location() + ".", info);
         }
-        if (info.version() > 0 && !lastCommit(table).operation().equals(OPERATION)) {
+        if (!isFollowing(table)) {
             throw conflict(name + "has commits of its own, which another import could undo.", info);
         }
         long imported = info.epochs().getOrDefault(app(), -1L);
@@ -251,6 +253,25 @@ public final class DeltaImport {
     /** The fields' names and types, and where files hold them. */
     private static List<Field> shapeOf(List<Field> fields) {
         return Fields.map(fields, field -> Field.of(field.name(), field.type()).withPhysicalName(field.physicalName()));
+    }
+
+    /** Whether an import made the newest version. Before 0.4.0 the kind went by the label, so there it needs more proof. */
+    static boolean isFollowing(Table table) {
+        List<CommitInfo> commits =
+                table.history(Long.MAX_VALUE, lastCommit(table).effect() == null ? OLD_COMMITS : 1);
+        for (CommitInfo commit : commits) {
+            if (commit.kind() != CommitKind.IMPORT) {
+                return commit.kind() == CommitKind.CREATE;
+            } else if (commit.effect() != null || commit.version() == 1 || LogMark.isMark(commit.author())) {
+                return true;
+            } else if (commit.dataChange()) {
+                return commit.version() > commits.get(commits.size() - 1).version()
+                        && !table.describe(At.version(commit.version() - 1))
+                                .epochs()
+                                .equals(table.describe(At.newest()).epochs());
+            }
+        }
+        return false;
     }
 
     static CommitInfo lastCommit(Table table) {

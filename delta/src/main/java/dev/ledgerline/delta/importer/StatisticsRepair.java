@@ -41,12 +41,14 @@ public final class StatisticsRepair {
                 Change change = importedFiles(table, view, new Workers(resources).bytesEach());
                 // A table without commits of its own can still catch up afterwards.
                 CommitInfo last = DeltaImport.lastCommit(table);
-                boolean isFollowing = last.operation().equals(DeltaImport.OPERATION);
+                boolean isFollowing = DeltaImport.isFollowing(table);
                 CommitOptions options = CommitOptions.NONE
                         .withOperation(isFollowing ? DeltaImport.OPERATION : "mend statistics")
                         .withAuthor(isFollowing ? last.author() : null)
-                        .withVersion(view.version() + 1);
-                return new Result(table.commit(change, options.withSchemaVersion(view.version())), change.addCount());
+                        .withVersion(view.version() + 1)
+                        .withSchemaVersion(view.version());
+                return new Result(
+                        isFollowing ? table.adopt(change, options) : table.commit(change, options), change.addCount());
             });
         }
     }

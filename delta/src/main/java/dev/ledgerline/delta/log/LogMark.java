@@ -29,9 +29,12 @@ public final class LogMark {
         return name + " " + size + ":" + HexFormat.of().toHexDigits((int) checksum.getValue());
     }
 
+    public static boolean isMark(@Nullable String text) {
+        return text != null && text.startsWith(LogListing.FOLDER) && text.contains(" ");
+    }
+
     /** Whether the marked file is still there, unchanged. */
     public static boolean holds(Store table, @Nullable String mark) {
-        int endOfName = mark == null || !mark.startsWith(LogListing.FOLDER) ? -1 : mark.indexOf(' ');
-        return mark != null && endOfName > 0 && mark.equals(of(table, mark.substring(0, endOfName)));
+        return mark != null && isMark(mark) && mark.equals(of(table, mark.substring(0, mark.indexOf(' '))));
     }
 }

@@ -173,7 +173,10 @@ final class MergeDriver {
                 .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
                 .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
                 .withOperation(operation)
-                .withMergeKey(work instanceof Work.Upsert upsert ? MergeKey.of(upsert.keys()) : null)
+                .withMergeKey(
+                        work instanceof Work.Upsert upsert
+                                ? MergeKey.of(upsert.keys())
+                                : work instanceof Work.Update ? MergeKey.OF_UPDATE : null)
                 .withAuthor(options.author()));
     }
 

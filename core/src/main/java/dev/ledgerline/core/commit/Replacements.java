@@ -2,12 +2,13 @@ package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.action.ActionDigest;
+import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.BlockReader;
 import dev.ledgerline.core.run.DeletedRows;
-import dev.ledgerline.core.run.Duplicates;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
@@ -18,7 +19,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StoredVectors;
-import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.snapshot.Snapshot;
@@ -27,18 +28,27 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Keeps a commit from bringing back rows that deletion vectors have deleted, and joins its vectors with those that others
- * have committed for the same files since it read them. Not thread-safe.
+ * Compares a commit's adds with the live entries that they replace, and finds what each does to its file. Keeps it from
+ * bringing back rows that deletion vectors have deleted, and joins its vectors with those that others have committed for
+ * the same files since it read them. Not thread-safe.
  */
-final class VectorCheck {
+final class Replacements {
     private static final int BATCH_BYTES = 256 << 10;
+
+    /** So few are compared in milliseconds, even with the longest vectors. */
+    private static final int FEW_ADDS = 16;
 
     private final Storage storage;
     private final CommitRequest request;
@@ -51,18 +61,35 @@ final class VectorCheck {
     record Verdict(
             Change change,
             Entry.@Nullable Vectors vectors,
+            long marked,
+            long restated,
             @Nullable String conflict) {}
 
     /** All that a verdict depends on. */
     private record Basis(List<Rows> replaced, List<Rows> removed, long markedSinceRead) {}
 
-    private record Version(Run run, int row, int flags, long size) {}
+    private record Version(Run run, int row, int flags, long size, String partitionValues) {
+        static Version at(Run run, EntryCursor entry) {
+            return new Version(
+                    run,
+                    entry.row(),
+                    entry.flags(),
+                    entry.size(),
+                    entry.partitionDictionary().text(entry.partitionId()));
+        }
 
-    VectorCheck(Storage storage, CommitRequest request, Resolution resolution) {
+        boolean isSameFile(Version other) {
+            return size == other.size
+                    && partitionValues.equals(other.partitionValues)
+                    && (flags & RowBatch.EXTERNAL) == (other.flags & RowBatch.EXTERNAL);
+        }
+    }
+
+    Replacements(Storage storage, CommitRequest request, Resolution resolution) {
         this.storage = storage;
         this.request = request;
         this.resolution = resolution;
-        this.verdict = new Verdict(request.change(), null, null);
+        this.verdict = unchanged(null);
     }
 
     /** Like {@link #judge}, but throws if the commit cannot follow {@code draft}. */
@@ -82,15 +109,19 @@ final class VectorCheck {
         return found;
     }
 
+    /** Whether {@link #judge} has little to do, once the paths have been looked up. */
+    boolean isPreparedFor(TableState draft) {
+        return basis == null
+                || request.change().addCount() <= FEW_ADDS
+                || basis.replaced.equals(resolution.adds().liveRowsIn(draft.files()));
+    }
+
     /** Quick if the files that the commit ends are where they were at the last call. */
     Verdict judge(TableState state, @Nullable ReadCheck read) {
-        if (runsWithVectors().isEmpty() && !state.definition().mayHaveDeletionVectors()) {
-            return verdict;
-        }
-        List<MaskedRun> asRead = read == null ? List.of() : read.markedFiles();
+        List<MaskedRun> asRead = read == null ? List.of() : read.markedAmong(resolution.adds());
         Basis now = new Basis(
                 resolution.adds().liveRowsIn(state.files()),
-                request.options().sender().knowsVectors()
+                request.options().sender().knowsVectors() || !state.definition().mayHaveDeletionVectors()
                         ? List.of()
                         : resolution.removes().liveRowsIn(state.files()),
                 asRead.stream().mapToLong(MaskedRun::liveRows).sum());
@@ -98,7 +129,7 @@ final class VectorCheck {
             String unknown = firstWithVector(now.removed, state.files());
             verdict = unknown == null
                     ? compare(asRead, state.files().openOnly(now.replaced, storage), state.slot())
-                    : refusal("The file " + unknown
+                    : unchanged("The file " + unknown
                             + " has a deletion vector, and this writer does not say that it knows them."
                             + " Upgrade it, or send '" + DeletionVector.HEADER + ": " + DeletionVector.FEATURE
                             + "' (--deletion-vectors).");
@@ -127,13 +158,13 @@ final class VectorCheck {
                 .orElse(null);
     }
 
-    private Verdict refusal(String reason) {
-        return new Verdict(request.change(), null, reason);
+    private Verdict unchanged(@Nullable String conflict) {
+        return new Verdict(request.change(), null, 0, 0, conflict);
     }
 
     private Verdict compare(List<MaskedRun> asRead, List<MaskedRun> live, long slot) {
-        if (runsWithVectors().isEmpty() && live.stream().noneMatch(some -> StoredVectors.mayBeIn(some.run()))) {
-            return new Verdict(request.change(), null, null);
+        if (runsWithVectors().isEmpty() && live.isEmpty()) {
+            return unchanged(null);
         }
         try (Spill spill = storage.resources().disk().newSpill()) {
             Runs scratch = new Runs(spill, storage.resources());
@@ -143,7 +174,7 @@ final class VectorCheck {
                 comparison = new Comparison(writer);
                 String conflict = comparison.run(asRead, live);
                 if (conflict != null) {
-                    return refusal(conflict);
+                    return unchanged(conflict);
                 }
                 joined = writer.finish();
             }
@@ -151,26 +182,21 @@ final class VectorCheck {
                     joined == null ? request.change() : amended(MaskedRun.whole(scratch.open(joined)), slot),
                     runsWithVectors().isEmpty()
                             ? null
-                            : new Entry.Vectors(comparison.withVectors, comparison.onlyDeletes),
+                            : new Entry.Vectors(comparison.withVectors, comparison.onlyDeletes()),
+                    comparison.marked,
+                    comparison.restated,
                     null);
         }
     }
 
     /** The change, with the joined entries in place of its own for those paths. */
     private Change amended(MaskedRun joined, long slot) {
-        List<MaskedRun> inputs = new ArrayList<>(storage.openWhole(runsWithVectors()));
-        inputs.add(joined);
+
         Change change = request.change();
         List<RunRef> adds = new ArrayList<>(change.adds());
         adds.removeAll(runsWithVectors());
-        adds.add(Objects.requireNonNull(RunMerger.merge(
-                inputs,
-                storage.runs(),
-                slot,
-                ChangeBuilder.INLINE_LIMIT_BYTES,
-                Duplicates.NEWEST_WINS,
-                MemoryBudget.Use.COMMIT,
-                Cores.Priority.BACKGROUND)));
+        adds.add(RunMerger.amend(
+                storage.openWhole(runsWithVectors()), joined, storage.runs(), slot, ChangeBuilder.INLINE_LIMIT_BYTES));
         return new Change(adds, change.removes(), change.dataChange(), change.digest());
     }
 
@@ -180,8 +206,11 @@ final class VectorCheck {
         private final BlockReader reader = new BlockReader();
         private final RowBatch batch = new RowBatch();
         private final RunWriter joined;
-        private boolean onlyDeletes = true;
+        private final Map<RunRef, RoaringBitmap> marking = new LinkedHashMap<>();
+        private final Map<RunRef, RoaringBitmap> beforeMarking = new LinkedHashMap<>();
         private long withVectors;
+        private long marked;
+        private long restated;
 
         Comparison(RunWriter joined) {
             this.joined = joined;
@@ -198,8 +227,7 @@ final class VectorCheck {
             Version live = null;
             for (KeyMerge entries = new KeyMerge(inputs, 0); entries.advance(); ) {
                 EntryCursor entry = entries.cursor();
-                Version file =
-                        new Version(inputs.get(entries.source()).run(), entry.row(), entry.flags(), entry.size());
+                Version file = Version.at(inputs.get(entries.source()).run(), entry);
                 if (!entries.sameAsPrevious()) {
                     read = null;
                     live = null;
@@ -219,24 +247,72 @@ final class VectorCheck {
             return null;
         }
 
+        /** Statistics that the adds leave out say nothing new. */
+        boolean onlyDeletes() {
+            if (marked < withVectors) {
+                return false;
+            }
+            Set<StreamId> stated = marking.keySet().stream()
+                    .flatMap(run -> storage.runs().open(run).streams().stream())
+                    .filter(stream -> stream.role().isOfLeaf())
+                    .map(StreamId::ofAnyKind)
+                    .collect(Collectors.toSet());
+            return digestOf(marking, stated) == digestOf(beforeMarking, stated);
+        }
+
+        private long digestOf(Map<RunRef, RoaringBitmap> files, Set<StreamId> statistics) {
+            AtomicLong digest = new AtomicLong();
+            files.forEach((ref, rows) -> {
+                MaskedRun run = storage.openOnly(ref, rows);
+                rows.stream()
+                        .map(run.run()::partOf)
+                        .distinct()
+                        .forEach(part -> RowSteps.forEach(
+                                run,
+                                part,
+                                batch -> digest.addAndGet(ActionDigest.ofStatistics(
+                                        batch, stream -> statistics.contains(stream.ofAnyKind())))));
+            });
+            return digest.get();
+        }
+
+        private void count(Version add, Version live, boolean deletesMore) {
+            if (!add.isSameFile(live)) {
+                return;
+            }
+            if (deletesMore) {
+                marked++;
+                marking.computeIfAbsent(add.run.ref(), run -> new RoaringBitmap())
+                        .add(add.row);
+                beforeMarking
+                        .computeIfAbsent(live.run.ref(), run -> new RoaringBitmap())
+                        .add(live.row);
+            } else {
+                restated++;
+            }
+        }
+
         private @Nullable String faultOf(Version add, @Nullable Version read, @Nullable Version live) {
-            boolean isSameFile = live != null && live.size == add.size;
             if (RowBatch.hasVector(add.flags)) {
                 withVectors++;
-                onlyDeletes &= isSameFile;
             }
-            if (live == null || !RowBatch.hasVector(live.flags)) {
+            if (live == null) {
+                return null;
+            } else if (!RowBatch.hasVector(live.flags)) {
+                count(add, live, RowBatch.hasVector(add.flags));
                 return null;
             }
             RoaringBitmap own = deletedIn(add);
             RoaringBitmap known = deletedIn(read == null ? live : read);
-            if (!isSameFile || own.isEmpty() || !own.contains(known)) {
+            if (live.size != add.size || own.isEmpty() || !own.contains(known)) {
                 return "would bring back rows that its deletion vector has deleted";
-            } else if (read == null) {
+            }
+            own.andNot(known);
+            count(add, live, !own.isEmpty());
+            if (read == null) {
                 return null;
             }
             RoaringBitmap all = deletedIn(live);
-            own.andNot(known);
             if (RoaringBitmap.intersects(own, all)) {
                 return "deletes a row that a later commit has deleted or changed";
             }
