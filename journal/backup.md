@@ -55,16 +55,38 @@ about 40 commits a second, the table went from version 102 to 355.
 
 The entries are rewritten, not copied: their names must carry slots of the new log, dead rows cannot be part of a commit, and imported files become the table's own.
 
+## Where a copy lies
+
+| option | verdict |
+| --- | --- |
+| A random folder for each attempt | A failed attempt's copies are found only through the index, and a replacement only by later manifests |
+| Deleting a damaged copy and storing it again | A delete that lands late takes the replacement |
+| A folder for each checksum | A directory for each file, and large files are read twice |
+| **The first numbered folder that lacks the path** | One more request for each new file. An attempt finds what others left, and a reader finds a replacement |
+
+## A repeat or a new recovery
+
+The same command line may be a repeat after a kill, or a second rollback. A note that the first run finished cannot decide it alone, since a kill can follow the note. So a table
+that has had commits since it came from the same copy is ended only by `--discard` with its id, which is itself safe to repeat. The note, `unreported`, covers a repeat that finds a newer backup.
+
+A copy of the served table could seal it first, and so never be overtaken. But then a kill would leave the name without a table for as long as nobody repeats it. It seals last, at exactly the copied version.
+
+## The name's own folder
+
+Giving every table `NAME~<id>` would end all confusion of folders, and keep a late delete from the next table in a store that was emptied. But the manual and writers' programs store a first table's files in
+`STORE/NAME`, some before they create it, and each of their commits would be refused. Giving it out only in a store that has never been used cannot work: an emptied store holds nothing to tell by, and the coordinator that creates the table may be new.
+So the folder stays, a table takes it only if it holds no other's files, and no command calls a folder removable.
+
 ## Wrong guesses
 
 - **The recovery's folder was first to be named by a hash** of the source and the catalog's number, so that a repeat finds it. A store that is emptied would then use a log's prefix twice. The name
   is random, and a repeat finds the folder by the note in it.
 - **A repeat after the last step first succeeded** without `--replace`. But then a taken name was sometimes no error. It is a conflict that says where the table came from.
-- **The history was to tell** a table whose files lie elsewhere from one that has lost them, by the operation `append`. The coordinator gives that name to any commit of adds. Nothing tells
-  the two apart, so entries alone are backed up if not one has a file, unless that would hide a backup that has files. A copy made by hand gets no such leave, since the log is what people copy first.
+- **Entries alone were backed up unasked** if not one had a file, for synthetic tables. Nothing stored tells such a table from one that has lost its files: not the operation,
+  which is `append` for any commit of adds, nor the paths. So it takes `--allow-missing`.
 - **An empty folder was to show that no file is there.** `synth` keeps an object of its own in it, and with one stray file, 60M absent ones were looked for at 22,000 a second. Now a folder of under 4,096
   objects is listed, and its names are looked up in the runs: 1.3 s.
-- **A slower backup was to yield only to manifests written after its start.** The test that overlaps two at every step paused it between its pin and that listing. It now yields to any later version that the log has.
+- **A slower backup was to yield only to manifests written after its start.** The test that overlaps two at every step paused it between its pin and that listing. It now yields to any later version that the log has, by a mark in its own manifest.
 
 ## Measured
 

@@ -27,7 +27,10 @@ final class BackupCommand extends TableCommand {
             description = "A directory, or s3://bucket/prefix. The backups go into its folder TABLE.")
     private String target = "";
 
-    @Option(names = "--check", description = "Read back all that earlier backups copied, and replace what is damaged.")
+    @Option(
+            names = "--check",
+            description =
+                    "Read back all that earlier backups copied, replace what is damaged, and name what cannot be.")
     private boolean readsBack;
 
     @Option(names = "--allow-missing", description = "Back up an entry even if its data file is missing or damaged.")
@@ -39,15 +42,17 @@ final class BackupCommand extends TableCommand {
     @Override
     void run(TableClient table) {
         Store folder;
-        CopyReport report;
+        Backup.Result result;
         try (Copying copying = new Copying(local);
                 Pin pin = table.pin()) {
             folder = Stores.open(target).under(table.name());
             Backup.Options options = new Backup.Options(allowsMissing, readsBack);
-            report = new Backup(folder, copying.copier(), options).run(pin.info(), () -> requireHeld(pin));
+            result = new Backup(folder, copying.copier(), options).run(pin.info(), () -> requireHeld(pin));
         }
-        StandardOutput.printOutcome("Version " + report.version() + " of " + table.name() + " is backed up in "
-                + folder.location() + ": " + Copying.describe(report) + ".\n");
+        CopyReport report = result.copy();
+        StandardOutput.printOutcome(
+                "Version " + report.version() + " of " + table.name() + " is backed up in " + folder.location() + ": "
+                        + Copying.describe(report) + ". It is backup " + result.number() + " there.\n");
         Copying.warnOfMissingFiles(report);
     }
 

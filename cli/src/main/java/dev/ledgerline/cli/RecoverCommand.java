@@ -32,6 +32,19 @@ final class RecoverCommand extends TableCommand {
     @Option(names = "--version", paramLabel = "N", description = "Recover this version instead of the newest there.")
     private @Nullable Long version;
 
+    @Option(
+            names = "--backup",
+            paramLabel = "N",
+            description = "Recover the version that the backup of this number holds.")
+    private @Nullable Long backup;
+
+    @Option(
+            names = "--discard",
+            paramLabel = "TABLE_ID",
+            description =
+                    "Like --replace, but only for the table with this id, and even if this looks like a repeat of its recovery.")
+    private @Nullable String discard;
+
     @Option(names = "--allow-missing", description = "Recover an entry even if its data file is missing or damaged.")
     private boolean allowsMissing;
 
@@ -42,7 +55,11 @@ final class RecoverCommand extends TableCommand {
     void run(TableClient table) {
         Recover.Result result;
         try (Copying copying = new Copying(local)) {
-            result = new Recover(copying.copier(), new Recover.Options(version, replace, allowsMissing))
+            result = new Recover(
+                            copying.copier(),
+                            new Recover.Options(version, replace, allowsMissing)
+                                    .withBackup(backup)
+                                    .withDiscard(discard))
                     .run(Stores.open(source), table.name(), table::beginRecovery, table::publishRecovery);
         }
         RecoveryInfo recovered = result.table();
@@ -51,7 +68,9 @@ final class RecoverCommand extends TableCommand {
                 + ". It lies in " + recovered.location() + ".\n");
         Copying.warnOfMissingFiles(result.copy());
         if (recovered.formerLocation() != null) {
-            System.err.println("The replaced table's folder, " + recovered.formerLocation() + ", can be removed.");
+            System.err.println(
+                    "The replaced table stays in " + recovered.formerLocation()
+                            + ", with its history and any commits that the copy lacks. To bring it back, give that folder to --from.");
         }
     }
 }

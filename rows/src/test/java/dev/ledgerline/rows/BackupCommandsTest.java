@@ -78,6 +78,34 @@ class BackupCommandsTest {
         assertThat(product.run("backup", "t", "--to", backups).err()).contains("is missing", "--allow-missing");
     }
 
+    @Test
+    void filesBehindLinksAreNotTakenForMissing() throws IOException {
+        serveRows(product.store());
+        for (String partition : List.of("city=Oslo", "city=Bergen")) {
+            Path linked = Path.of(product.store(), "t", partition);
+            Files.createSymbolicLink(linked, Files.move(linked, folder.resolve(partition)));
+        }
+        String backups = folder.resolve("backups").toString();
+
+        assertThat(List.of(
+                        product.run("backup", "t", "--to", backups),
+                        product.run("backup", "t", "--to", backups, "--allow-missing")))
+                .allMatch(refused -> refused.status() != 0 && refused.err().contains("link"));
+    }
+
+    @Test
+    void aRecoveryEndsTheFeedAndNoCommandLeavesATablesFolderInDoubt() throws IOException {
+        serveRows(product.store());
+
+        assertThat(product.run("recover", "t", "--from", product.store(), "--replace")
+                        .err())
+                .contains(product.store() + "/t,")
+                .doesNotContain("removed");
+        assertThat(product.run("changes", "t", "--from", "2").err()).contains("version_expired");
+        assertThat(product.run("changes", "t", "--from", "3").status()).isZero();
+        assertThat(product.run("drop", "t").err()).contains(product.store() + "/t~");
+    }
+
     private void serveRows(String store) throws IOException {
         product.environment()
                 .put("LEDGERLINE_COORDINATOR", product.coordinator(store).url());

@@ -125,4 +125,17 @@ class LimitedTokensTest {
         }
         return new Served(folder, config -> config.withTokenFile(file));
     }
+
+    @Test
+    void anOldNameTellsTheNewOneOnlyToTokensThatCoverIt() throws IOException {
+        try (Served served = serve()) {
+            String table = served.create("events", ADMIN);
+            served.send("POST " + table + "/rename", "{\"to\":\"lawsuit\"}", ADMIN);
+
+            for (String path : new String[] {table, table + "/files", "/iceberg/v1/namespaces/default/tables/events"}) {
+                assertThat(served.get(path, WRITER).body()).contains("renamed").doesNotContain("lawsuit");
+            }
+            assertThat(served.get(table, ADMIN).expect(404).body()).contains("lawsuit");
+        }
+    }
 }

@@ -17,13 +17,13 @@ import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,8 @@ public final class Backup {
     /** How many of the copies that earlier backups made are looked for. If one is gone, all are. */
     private static final int SAMPLED_COPIES = 10_000;
 
+    private static final int MOST_NAMED = 10;
+
     private static final Duration SAVE_AT_MOST_EVERY = Duration.ofSeconds(1);
     private static final Duration SAVE_AT_LEAST_EVERY = Duration.ofMinutes(1);
 
@@ -52,10 +54,15 @@ public final class Backup {
     /**
      * How strict it is.
      *
-     * @param allowsMissing whether an entry whose file is unsound is copied without it. If none has a file, it always is
+     * @param allowsMissing whether an entry whose file is unsound is copied without it
      * @param readsBack whether all that earlier backups copied is read, and copied again if it is damaged
      */
     public record Options(boolean allowsMissing, boolean readsBack) {}
+
+    /** What was copied, and the number of the backup in its folder. */
+    public record Result(long number, CopyReport copy) {}
+
+    private record Outcome(Result result, List<String> damaged) {}
 
     /** Takes the folder for this name's backups as {@code target}. */
     public Backup(Store target, Copier copier, Options options) {
@@ -67,9 +74,23 @@ public final class Backup {
     }
 
     /** {@code requirePin} asks the sequencer, and throws unless the pin is still in the log. */
-    public CopyReport run(PinInfo pin, Runnable requirePin) {
+    public Result run(PinInfo pin, Runnable requirePin) {
+        Outcome outcome = attempt(pin, requirePin);
+        if (!outcome.damaged().isEmpty()) {
+            throw new LedgerlineException(
+                    ErrorCode.CORRUPT,
+                    "Version " + pin.version() + " is backed up, but "
+                            + outcome.damaged().size()
+                            + " of the earlier backups in " + folder.store().location() + " cannot be mended. "
+                            + outcome.damaged().stream().limit(MOST_NAMED).collect(Collectors.joining(" "))
+                            + " Put that back from another copy, or give such a backup up by removing its manifest.");
+        }
+        return outcome.result();
+    }
+
+    private Outcome attempt(PinInfo pin, Runnable requirePin) {
         Store table = copier.open(pin.location());
-        try (StoredLog log = new StoredLog(table, pin.incarnation(), resources)) {
+        try (StoredLog log = new StoredLog(new Sources.LogIn(table, pin.incarnation(), null, null), resources)) {
             if (!log.isThere()) {
                 // The coordinators know if the table has ended or its folder is gone.
                 requirePin.run();
@@ -83,11 +104,22 @@ public final class Backup {
             copyRuns(
                     image,
                     log.storage(),
-                    last == null ? List.of() : last.image().storedRuns());
-            List<RunRef> index = copyFiles(image, filesToCopy(image.files(), data, last), data, requirePin);
-            CopyReport report = tally.reportOn(image);
-            publish(new Manifest(image, index, report.missingFiles()), log, requirePin);
-            return report;
+                    last == null || options.readsBack()
+                            ? List.of()
+                            : last.image().storedRuns());
+            List<RunRef> index = copyFiles(image, data, requirePin);
+            Manifest manifest = new Manifest(image, index, tally.reportOn(image).missingFiles(), false);
+            long number = publish(manifest, log, requirePin);
+            List<String> damaged = options.readsBack()
+                    ? new EarlierBackups(
+                                    folder,
+                                    data,
+                                    copier,
+                                    tally,
+                                    (earlier, checked) -> copyRuns(earlier, log.storage(), checked))
+                            .mend(manifest)
+                    : List.of();
+            return new Outcome(new Result(number, tally.reportOn(image)), damaged);
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.CORRUPT
                     || e.code() == ErrorCode.VERSION_EXPIRED
@@ -127,10 +159,7 @@ public final class Backup {
                         "bytes");
         for (RunRef run : runs) {
             List<String> names = run.objectNames();
-            if (copyAbsent(source, names, done)
-                    || options.readsBack()
-                    || !checked.contains(run)
-                    || bytesOf(names) != run.bytes()) {
+            if (copyAbsent(source, names, done) || !checked.contains(run) || bytesOf(names) != run.bytes()) {
                 mendUnlessSound(source, names, storage -> storage.readBack(run, Cores.Priority.BULK));
             }
         }
@@ -189,12 +218,15 @@ public final class Backup {
         }
     }
 
-    private List<RunRef> copyFiles(TableImage image, Snapshot files, DataFolders data, Runnable requirePin) {
-        tally.leftOut(image.files().liveFiles() - files.liveFiles());
-        if (files.liveFiles() == 0) {
-            return List.of();
-        }
+    private List<RunRef> copyFiles(TableImage image, DataFolders data, Runnable requirePin) {
         try (CopyIndex index = new CopyIndex(folder)) {
+            Snapshot files = options.allowsMissing()
+                    ? data.narrow(image.files(), index.runs(), folder.storage())
+                    : image.files();
+            tally.leftOut(image.files().liveFiles() - files.liveFiles());
+            if (files.liveFiles() == 0) {
+                return List.of();
+            }
             long stride = options.readsBack() ? 1 : files.liveFiles() / SAMPLED_COPIES + 1;
             if (new Pass(data, index, stride).run(files, requirePin) && stride > 1) {
                 tally.forgetUnsound();
@@ -204,25 +236,16 @@ public final class Backup {
         }
     }
 
-    private Snapshot filesToCopy(Snapshot files, DataFolders data, @Nullable Manifest last) {
-        if (options.allowsMissing()) {
-            return data.narrow(files, folder.storage());
-        }
-        // The files may all lie elsewhere, but a table that has lost them must not hide the backup that has them.
-        boolean mayLackAll = last == null || !last.hasDataFiles();
-        return mayLackAll && data.narrow(files, folder.storage()).liveFiles() == 0 ? Snapshot.EMPTY : files;
-    }
-
-    /**
-     * The pin is asked for after the listing, so no backup of a later table of this name comes before this one. Nor does
-     * one of a later version that has overtaken it.
-     */
-    private void publish(Manifest manifest, StoredLog log, Runnable requirePin) {
-        for (boolean isDone = false; !isDone; ) {
-            long newest = folder.backups().findFirst().orElse(0);
+    /** The pin is asked for after the listing, so no backup of a later table of this name comes before this one. */
+    private long publish(Manifest manifest, StoredLog log, Runnable requirePin) {
+        while (true) {
+            long number = folder.backups().findFirst().orElse(0) + 1;
             requirePin.run();
-            Manifest last = newest == 0 ? null : folder.manifestIfSound(newest);
-            isDone = (last != null && hasOvertaken(last, manifest, log)) || folder.publish(newest + 1, manifest);
+            Manifest last = folder.newestSound();
+            if (folder.publish(
+                    number, last != null && hasOvertaken(last, manifest, log) ? manifest.asOvertaken() : manifest)) {
+                return number;
+            }
         }
     }
 
@@ -230,15 +253,12 @@ public final class Backup {
     private static boolean hasOvertaken(Manifest other, Manifest own, StoredLog log) {
         long version = other.image().version();
         return other.image().tableId().equals(own.image().tableId())
-                && other.missingFiles() <= own.missingFiles()
                 && version > own.image().version()
                 && version <= log.newest().version();
     }
 
-    /** One walk over the data files, which copies into a folder of its own. */
+    /** One walk over the data files. */
     private final class Pass {
-        private final String attempt =
-                HexFormat.of().toHexDigits(resources.platform().randomLong());
         private final DataFolders data;
         private final CopyIndex index;
         private final long stride;
@@ -315,31 +335,23 @@ public final class Backup {
                 // Neither a size nor a date shows that a path which is in another run now has the same content.
                 if (earlier != null
                         && isSound(earlier, file)
-                        && (own != null || source.checksum() == earlier.checksum())) {
-                    return new Copy(earlier.attempt(), earlier.checksum(), file.run());
+                        && (own != null || source.checksum(ContentCheck.NONE) == earlier.checksum())) {
+                    return earlier.inRun(file.run());
                 }
                 if (own != null) {
                     hasMetDamage = true;
                 }
-                int checksum = source.copyTo(
-                        folder.store(), BackupFolder.dataName(attempt, file.path()), copier.check(), null);
-                tally.copied(file.size());
-                return new Copy(attempt, checksum, file.run());
+                return folder.copies().store(source, file, copier.check(), tally::copied);
             } catch (StoredFile.Unsound problem) {
                 tally.unsound(problem);
                 // A lost copy must no longer pass for this entry's.
-                return own == null ? null : new Copy(own.attempt(), own.checksum(), ~file.run());
+                return own == null ? null : own.inRun(~file.run());
             }
         }
 
         private boolean isSound(Copy copy, FileWalk.File file) {
-            StoredFile stored =
-                    new StoredFile(folder.store(), BackupFolder.dataName(copy.attempt(), file.path()), file.size());
-            try {
-                return options.readsBack() ? stored.checksum() == copy.checksum() : stored.isThere();
-            } catch (StoredFile.Unsound e) {
-                return false;
-            }
+            StoredFile stored = folder.copies().fileOf(copy, file);
+            return options.readsBack() ? stored.has(copy.checksum()) : stored.isThere();
         }
     }
 }

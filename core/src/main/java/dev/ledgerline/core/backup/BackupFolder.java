@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * manifests/&lt;~n&gt;            the nth whole backup
  * progress/&lt;~n&gt;             the index of copies, as far as some backup had got
  * runs/...                  the table's runs and bitmaps under their own names, and the index's runs
- * data/&lt;attempt&gt;/&lt;path&gt;     the data files that one attempt copied
+ * data/&lt;n&gt;/&lt;path&gt;           the nth copy of a path
  * </pre>
  */
 final class BackupFolder {
@@ -51,8 +52,21 @@ final class BackupFolder {
         return storage;
     }
 
-    static String dataName(String attempt, String path) {
-        return "data/" + attempt + "/" + path;
+    DataCopies copies() {
+        return new DataCopies(store);
+    }
+
+    static String manifestName(long number) {
+        return MANIFESTS + Ordinals.descending(number);
+    }
+
+    /** Of the backups whose manifests are sound, newest first. */
+    List<BackupSummary> summaries() {
+        return backups()
+                .boxed()
+                .flatMap(number ->
+                        Stream.ofNullable(manifestIfSound(number)).map(found -> BackupSummary.of(number, found)))
+                .toList();
     }
 
     /** The numbers of the whole backups, newest first. */
@@ -61,7 +75,7 @@ final class BackupFolder {
     }
 
     Manifest manifest(long number) {
-        String name = MANIFESTS + Ordinals.descending(number);
+        String name = manifestName(number);
         Manifest manifest = Envelope.BACKUP.read(store, name, Manifest.class);
         if (manifest == null) {
             throw CorruptException.missing(name);
@@ -83,7 +97,7 @@ final class BackupFolder {
     Manifest newestSound() {
         for (var numbers = backups().iterator(); numbers.hasNext(); ) {
             Manifest manifest = manifestIfSound(numbers.nextLong());
-            if (manifest != null) {
+            if (manifest != null && !manifest.overtaken()) {
                 return manifest;
             }
         }
@@ -92,7 +106,7 @@ final class BackupFolder {
 
     /** Returns false if another backup has taken the number. */
     boolean publish(long number, Manifest manifest) {
-        return Envelope.BACKUP.create(store, MANIFESTS + Ordinals.descending(number), manifest);
+        return Envelope.BACKUP.create(store, manifestName(number), manifest);
     }
 
     /** The index that was saved last. Any saved index is true, so which one this is only decides how much is copied. */

@@ -9,11 +9,11 @@ import dev.ledgerline.core.run.RunId;
 /**
  * A data file in a backup, as a row of the {@link CopyIndex}.
  *
- * @param attempt whose folder holds it
+ * @param folder the one of the {@link DataCopies} that holds it
  * @param checksum the CRC32C of all its bytes
  * @param run the {@linkplain #markOf mark} of the table's run whose entry for this path it is known to be the file of
  */
-record Copy(String attempt, int checksum, long run) {
+record Copy(String folder, int checksum, long run) {
     /** A run never changes and has a path once, so the two name one entry for good. */
     static long markOf(RunId run) {
         return run.high() * 31 + run.low();
@@ -23,8 +23,12 @@ record Copy(String attempt, int checksum, long run) {
         return new Copy(row.partitionDictionary().text(row.partitionId()), (int) row.size(), row.modificationTime());
     }
 
+    Copy inRun(long mark) {
+        return new Copy(folder, checksum, mark);
+    }
+
     void addTo(RowBatch rows, String path) {
-        byte[] text = attempt.getBytes(UTF_8);
+        byte[] text = folder.getBytes(UTF_8);
         rows.setPartitionValues(rows.addEntry(path, Integer.toUnsignedLong(checksum), run), text, 0, text.length);
     }
 }

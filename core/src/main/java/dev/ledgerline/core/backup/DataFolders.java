@@ -4,15 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -37,11 +45,23 @@ final class DataFolders {
     /**
      * {@code files} without entries whose files are surely absent. Where there are few files, a listing tells that however
      * many entries there are.
+     *
+     * @param copies the runs of a {@link CopyIndex}, whose paths count as present
      */
-    Snapshot narrow(Snapshot files, Storage storage) {
-        List<String> names = root == null ? listIfFew() : null;
-        if (names == null) {
+    Snapshot narrow(Snapshot files, List<RunRef> copies, Storage storage) {
+        boolean areFewCopied = copies.stream().mapToLong(RunRef::rows).sum() < MOST_LISTED;
+        List<String> listed = root == null && areFewCopied ? listIfFew() : null;
+        if (listed == null || mayHoldLinks()) {
             return files;
+        }
+        Set<String> names = new TreeSet<>(Names.ORDER);
+        names.addAll(listed);
+        for (RunRef run : copies) {
+            EntryCursor copy = storage.runs().open(run).entries();
+            for (int row = 0; row < run.rows(); row++) {
+                copy.seek(row);
+                names.add(copy.path());
+            }
         }
         KeyBatch paths = new KeyBatch(Math.max(1, names.size()));
         names.stream().map(name -> name.getBytes(UTF_8)).forEach(path -> paths.add(path, 0, path.length));
@@ -58,6 +78,27 @@ final class DataFolders {
             }
         }
         return new Snapshot(narrowed);
+    }
+
+    /** A listing leaves symbolic links out, but what lies behind them is not missing. */
+    private boolean mayHoldLinks() {
+        if (!own.location().startsWith("/")) {
+            return false;
+        }
+        try (Stream<Path> top = Files.list(Path.of(own.location()))) {
+            for (var entries = top.filter(entry -> !entry.endsWith(Placement.METADATA))
+                            .iterator();
+                    entries.hasNext(); ) {
+                try (Stream<Path> below = Files.walk(entries.next())) {
+                    if (below.anyMatch(Files::isSymbolicLink)) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        } catch (IOException | UncheckedIOException changedMeanwhile) {
+            return true;
+        }
     }
 
     private @Nullable List<String> listIfFew() {

@@ -26,6 +26,7 @@ final class FileWalk implements AutoCloseable {
     private final int indexRuns;
     private final long[] marks;
     private @Nullable Copy copy;
+    private boolean hasEnded;
 
     /**
      * @param imported whether it lies under the table's root
@@ -61,7 +62,7 @@ final class FileWalk implements AutoCloseable {
     /** As many files as are worth copying side by side. Empty at the end. */
     List<File> nextBatch() {
         List<File> batch = new ArrayList<>();
-        for (long bytes = 0; batch.size() < BATCH_FILES && bytes < BATCH_BYTES && paths.advance(); ) {
+        for (long bytes = 0; batch.size() < BATCH_FILES && bytes < BATCH_BYTES && advance(); ) {
             EntryCursor entry = paths.cursor();
             boolean isIndexRow = paths.source() < indexRuns;
             if (!paths.sameAsPrevious()) {
@@ -74,6 +75,11 @@ final class FileWalk implements AutoCloseable {
             }
         }
         return batch;
+    }
+
+    private boolean advance() {
+        hasEnded = hasEnded || !paths.advance();
+        return !hasEnded;
     }
 
     @Override

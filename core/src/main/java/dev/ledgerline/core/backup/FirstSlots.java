@@ -10,6 +10,7 @@ import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.state.Origin;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
@@ -35,9 +36,17 @@ final class FirstSlots {
         return table.head().look();
     }
 
-    /** Whether nothing has been committed since the recovery. */
+    long firstVersion() {
+        TableState state = state();
+        Origin origin = state.origin();
+        return origin == null ? state.oldestVersion() : origin.firstVersion();
+    }
+
+    /** Whether it is known that nothing has been committed since the recovery. */
     static boolean isUntouched(TableState state) {
-        return state.identity() == null || (state.exists() && state.version() == state.oldestVersion());
+        Origin origin = state.origin();
+        return state.identity() == null
+                || (state.exists() && origin != null && state.version() == origin.firstVersion());
     }
 
     /**
@@ -62,7 +71,7 @@ final class FirstSlots {
                 table.takeover().attempt(seen, "");
                 submit(draft -> draft.identity() == null
                         ? creation(tableId, image, wanted)
-                        : draft.version() < least && isUntouched(draft) ? skip(draft, wanted) : List.of());
+                        : draft.version() < least && isUntouched(draft) ? skip(draft, image, wanted) : List.of());
                 TableState root = table.roots().write(table.head().current());
                 submit(draft -> List.of(new Entry.Checkpointed(root.version(), root.slot())));
                 table.takeover().standDown(Duration.ZERO);
@@ -88,13 +97,13 @@ final class FirstSlots {
                         image.definition(),
                         nowMillis,
                         KeySearch.mint(table.storage().platform())),
-                new Entry.Recovered(version, image.keys(), image.receipts()),
+                new Entry.Recovered(version, image.keys(), image.receipts(), image.versionsWithSameColumns()),
                 commit(version, nowMillis, new Change(image.files().refs(), List.of(), true, 0), image.epochs()));
     }
 
-    private List<Entry> skip(TableState draft, long version) {
+    private List<Entry> skip(TableState draft, TableImage image, long version) {
         return List.of(
-                new Entry.Recovered(version, List.of(), List.of()),
+                new Entry.Recovered(version, List.of(), List.of(), image.versionsWithSameColumns()),
                 commit(version, Math.max(draft.timeMillis(), table.nowMillis()), Change.EMPTY, draft.epochs()));
     }
 

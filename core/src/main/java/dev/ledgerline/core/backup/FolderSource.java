@@ -2,6 +2,8 @@ package dev.ledgerline.core.backup;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
@@ -14,9 +16,16 @@ import org.jspecify.annotations.Nullable;
 /** A table's own folder: in a snapshot, in a copy that was made by hand, or in the store that is being served. */
 record FolderSource(String location, StoredLog log, TableImage image, DataFolders data) implements Source {
     /** The log's newest version, if the log is whole, or else {@code version}. */
-    static FolderSource of(Store folder, String incarnation, @Nullable Long version, Copier copier) {
-        StoredLog log = new StoredLog(folder, incarnation, copier.resources());
+    static FolderSource of(Sources.LogIn place, @Nullable Long version, Copier copier) {
+        Store folder = place.folder();
+        StoredLog log = new StoredLog(place, copier.resources());
         try {
+            if (!log.isThere()) {
+                throw LedgerlineException.notFound("The table's log is not in " + place.address()
+                        + ". Nothing was recovered. Finish the copy, or recover from a backup.");
+            } else if (place.name() != null) {
+                requireLastOfName(log.beforeDamage(), place.name(), folder);
+            }
             TableImage image = version == null ? newest(log, folder) : log.imageAt(version);
             return new FolderSource(folder.location(), log, image, new DataFolders(folder, image.definition(), copier));
         } catch (RuntimeException e) {
@@ -25,10 +34,27 @@ record FolderSource(String location, StoredLog log, TableImage image, DataFolder
         }
     }
 
+    /** A copy's catalog may be older than its logs, or absent. */
+    private static void requireLastOfName(TableState end, String name, Store folder) {
+        CatalogRecord departure = end.naming().departure();
+        Rename rename = departure == null ? null : departure.rename();
+        CatalogRecord successor = end.successor();
+        String fate = rename != null && !rename.to().equals(name)
+                ? "renamed to " + rename.to()
+                : successor != null && successor.placement() != null
+                        ? "replaced by the one in " + successor.placement().location()
+                        : null;
+        if (fate != null) {
+            throw LedgerlineException.notFound(
+                    "The table in " + folder.location() + " is no longer " + name + ": it was " + fate
+                            + ". Nothing was recovered. If you mean it all the same, give that folder to --from.");
+        }
+    }
+
     private static TableImage newest(StoredLog log, Store folder) {
         TableState state;
         try {
-            state = log.newest();
+            state = log.whole();
         } catch (CorruptException damage) {
             TableState before = log.beforeDamage();
             throw new LedgerlineException(
@@ -40,11 +66,12 @@ record FolderSource(String location, StoredLog log, TableImage image, DataFolder
                                     : ", or give up all later commits with --version " + before.version() + "."),
                     damage);
         }
-        // A seal leaves the files in the state, but a drop of format 1 or 2 does not.
-        if (!state.exists() && state.successor() == null) {
-            throw LedgerlineException.notFound("The log in " + folder.location() + " ends without a table.");
-        }
-        return TableImage.of(state);
+        return log.imageAt(state, state.version());
+    }
+
+    @Override
+    public long highestVersion() {
+        return log.highestVersion();
     }
 
     @Override
@@ -60,12 +87,12 @@ record FolderSource(String location, StoredLog log, TableImage image, DataFolder
     /** A log without any data file may be a copy that is half done. */
     @Override
     public Snapshot filesToCopy(boolean allowsMissing) {
-        return allowsMissing ? data.narrow(image.files(), storage()) : image.files();
+        return allowsMissing ? data.narrow(image.files(), List.of(), storage()) : image.files();
     }
 
     @Override
     public Original originalOf(FileWalk.File file) {
-        return new Original(data.fileOf(file), null);
+        return new Original(data.fileOf(file), null, List::of);
     }
 
     @Override

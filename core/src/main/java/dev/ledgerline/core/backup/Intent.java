@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
  *     had never been used
  * @param source the hash of what is copied
  * @param tableId a new one, so that no request which was meant for the original reaches the copy
+ * @param lastOldVersion if given, the table that has the name is replaced only if it has not passed this
  */
 record Intent(
         @Tag("f") @Nullable CatalogRecord follows,
         @Tag("s") String source,
-        @Tag("i") String tableId) {
+        @Tag("i") String tableId,
+        @Tag("v") @Nullable Long lastOldVersion) {
     static final String NAME = "intent";
 
     static @Nullable Intent in(Store logFolder) {

@@ -9,11 +9,17 @@ import java.util.List;
  *
  * @param index the runs of the {@link CopyIndex}, oldest first
  * @param missingFiles how many of the image's entries have no data file in the backup
+ * @param overtaken whether a backup of a later version finished first, so that this one does not count as the newest
  */
 record Manifest(
         @Tag("i") TableImage image,
         @Tag("x") List<RunRef> index,
-        @Tag("m") long missingFiles) {
+        @Tag("m") long missingFiles,
+        @Tag("o") boolean overtaken) {
+    Manifest asOvertaken() {
+        return new Manifest(image, index, missingFiles, true);
+    }
+
     boolean hasDataFiles() {
         return missingFiles < image.files().liveFiles();
     }

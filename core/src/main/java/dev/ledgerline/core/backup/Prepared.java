@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * A recovery's last write to its folder, which says that all is there.
  *
  * @param image whose runs lie beside this, have no dead rows, and name no imported root
+ * @param highestVersion of those that the source tells of
+ * @param ofServedTable whether it is to stand for the newest version of the table that it replaces
  */
-record Prepared(@Tag("i") TableImage image) {
+record Prepared(
+        @Tag("i") TableImage image,
+        @Tag("h") long highestVersion,
+        @Tag("s") boolean ofServedTable) {
     static final String NAME = "prepared";
 
     static @Nullable Prepared in(Store logFolder) {

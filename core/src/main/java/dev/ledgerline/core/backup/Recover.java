@@ -38,8 +38,29 @@ public final class Recover {
     private final Options options;
     private final Tally tally;
 
-    /** Without a version, the source's newest is recovered. */
-    public record Options(@Nullable Long version, boolean replace, boolean allowsMissing) {}
+    /**
+     * Without a version or a backup's number, the source's newest is recovered.
+     *
+     * @param discard see {@link RecoveryRequest}
+     */
+    public record Options(
+            @Nullable Long version,
+            boolean replace,
+            boolean allowsMissing,
+            @Nullable Long backup,
+            @Nullable String discard) {
+        public Options(@Nullable Long version, boolean replace, boolean allowsMissing) {
+            this(version, replace, allowsMissing, null, null);
+        }
+
+        public Options withBackup(@Nullable Long number) {
+            return new Options(version, replace, allowsMissing, number, discard);
+        }
+
+        public Options withDiscard(@Nullable String tableId) {
+            return new Options(version, replace, allowsMissing, backup, tableId);
+        }
+    }
 
     /** The folder that was read, what was copied, and the table that it became. */
     public record Result(String source, CopyReport copy, RecoveryInfo table) {}
@@ -57,18 +78,41 @@ public final class Recover {
             String name,
             Function<RecoveryRequest, RecoveryInfo> begin,
             Function<String, RecoveryInfo> publish) {
-        try (Source source = new Sources(copier, options.version()).find(from, name)) {
-            TableImage image = source.image();
-            String identity =
-                    String.join(" ", source.location(), image.tableId(), "" + image.version(), "" + image.timeMillis());
-            RecoveryInfo folder = begin.apply(new RecoveryRequest(identity, options.replace()));
-            fill(copier.open(folder.location()), folder.id(), source);
-            return new Result(source.location(), tally.reportOn(image), publish.apply(folder.id()));
+        Sources sources = new Sources(copier, options);
+        Sources.Candidate chosen = sources.find(from, name);
+        try (Source source = sources.open(chosen)) {
+            RecoveryInfo target =
+                    begin.apply(new RecoveryRequest(identityOf(source), options.replace(), options.discard()));
+            if (!sources.find(from, name).address().equals(chosen.address())) {
+                throw new LedgerlineException(
+                        ErrorCode.CONFLICT,
+                        "Another table has just been given the name " + name + ". Nothing was recovered. Look at it"
+                                + " before you run recover again.");
+            }
+            Store folder = copier.open(target.location());
+            Store logFolder = StoredLog.logFolder(folder, target.id());
+            fill(folder, logFolder, source, isServedTable(source, target));
+            RecoveryInfo table = publish.apply(target.id());
+            new Unreported(logFolder).withdraw();
+            return new Result(source.location(), tally.reportOn(source.image()), table);
         }
     }
 
-    private void fill(Store folder, String incarnation, Source source) {
-        Store logFolder = StoredLog.logFolder(folder, incarnation);
+    /** A table's version that was asked for by number gives up later commits, so it shares no folder with its newest. */
+    private String identityOf(Source source) {
+        TableImage image = source.image();
+        return String.join(" ", source.location(), image.tableId(), "" + image.version(), "" + image.timeMillis())
+                + (source instanceof FolderSource && options.version() != null ? " by number" : "");
+    }
+
+    private boolean isServedTable(Source source, RecoveryInfo target) {
+        return source instanceof FolderSource
+                && options.version() == null
+                && target.formerLocation() != null
+                && copier.open(target.formerLocation()).location().equals(source.location());
+    }
+
+    private void fill(Store folder, Store logFolder, Source source, boolean isServedTable) {
         if (Intent.in(logFolder) == null) {
             throw LedgerlineException.badRequest("The coordinators keep the table in " + folder.location()
                     + ", but this machine does not see it there. Run the command where it does.");
@@ -76,7 +120,9 @@ public final class Recover {
         try {
             copyFiles(source, folder);
             if (Prepared.in(logFolder) == null) {
-                new Prepared(rewrite(source, Storage.in(logFolder, resources))).writeTo(logFolder);
+                TableImage image = rewrite(source, Storage.in(logFolder, resources));
+                new Unreported(logFolder).leave();
+                new Prepared(image, source.highestVersion(), isServedTable).writeTo(logFolder);
             }
         } catch (CorruptException damage) {
             throw new LedgerlineException(
@@ -113,11 +159,24 @@ public final class Recover {
             folder.makeDurable(path);
         } else {
             try {
-                original.file().copyTo(folder, path, copier.check(), original.checksum());
+                copySound(original, folder, path);
                 tally.copied(original.file().size());
             } catch (StoredFile.Unsound problem) {
                 tally.unsound(problem);
             }
+        }
+    }
+
+    private void copySound(Source.Original original, Store folder, String path) {
+        Integer checksum = original.checksum();
+        try {
+            original.file().copyTo(folder, path, copier.check(), checksum);
+        } catch (StoredFile.Unsound problem) {
+            original.spares().get().stream()
+                    .filter(spare -> checksum != null && spare.has(checksum))
+                    .findFirst()
+                    .orElseThrow(() -> problem)
+                    .copyTo(folder, path, copier.check(), checksum);
         }
     }
 
@@ -154,7 +213,8 @@ public final class Recover {
                 image.epochs(),
                 new Snapshot(runs),
                 keys,
-                receipts);
+                receipts,
+                image.sameColumns());
     }
 
     private static @Nullable RunRef adopt(List<MaskedRun> runs, Storage target) {

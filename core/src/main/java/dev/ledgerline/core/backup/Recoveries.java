@@ -51,21 +51,26 @@ public final class Recoveries {
     /** Gives the folder of an earlier attempt with this source, if there is one. */
     public RecoveryInfo begin(RecoveryRequest request) {
         String source = KeySearch.hash(request.source());
+        ledger.rebuildRecordIfLost(name);
         // Asking also finishes a drop or a recovery whose process died after its seal.
         boolean wasTaken = isTaken();
+        boolean replaces = request.replace() || request.discard() != null;
         CatalogRecord last = catalog.newest(name);
-        if (!request.replace() && last != null && last.placement() != null && (wasTaken || isTaken())) {
+        if (!replaces && last != null && last.placement() != null && (wasTaken || isTaken())) {
             throw taken(last.placement(), source);
         }
+        Long lastOldVersion = replaces ? lastOldVersion(last, source, request.discard()) : null;
         for (String folder : root.folders("")) {
             String id = folder.substring(Math.max(0, folder.length() - 16));
-            if (ID.matcher(id).matches() && placementOf(id).location().equals(folder) && canGoOn(id, last, source)) {
+            if (ID.matcher(id).matches()
+                    && placementOf(id).location().equals(folder)
+                    && canGoOn(id, last, source, lastOldVersion)) {
                 return info(placementOf(id), null, last);
             }
         }
         Platform platform = resources.platform();
         Placement placement = Placement.fresh(name, false, platform);
-        new Intent(last, source, new UUID(platform.randomLong(), platform.randomLong()).toString())
+        new Intent(last, source, new UUID(platform.randomLong(), platform.randomLong()).toString(), lastOldVersion)
                 .writeTo(placement.logFolder(root));
         return info(placement, null, last);
     }
@@ -84,12 +89,27 @@ public final class Recoveries {
         }
         TableImage image = prepared.image();
         FirstSlots log = new FirstSlots(root, name, placement, resources);
-        long earlier = Math.max(image.version(), lastVersionBeforeDrop(intent.follows()));
+        long earlier =
+                Math.max(Math.max(image.version(), prepared.highestVersion()), lastVersionBeforeDrop(intent.follows()));
+        long lastOldVersion = prepared.ofServedTable()
+                ? image.version()
+                : Objects.requireNonNullElse(intent.lastOldVersion(), Long.MAX_VALUE);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             // Asked first, so that it is the old table's even if another copy of this call publishes meanwhile.
             long highest = ledger.highestVersion(name);
+            long sound = highest < 0 ? -1 : soundVersion();
             if (isPublished(placement, intent)) {
-                return info(placement, log.state().oldestVersion(), intent.follows());
+                return info(placement, log.firstVersion(), intent.follows());
+            } else if (sound > lastOldVersion) {
+                throw new LedgerlineException(
+                        ErrorCode.CONFLICT,
+                        "The table " + name + " has had commits after version " + lastOldVersion
+                                + ", which this recovery"
+                                + " would drop, so it is left as it is. Stop its writers and run recover again. The unused"
+                                + " copy lies in " + placement.folder(root).location() + ".");
+            }
+            if (highest >= 0 && sound < 0) {
+                highest = new AgreedVersion(placement.logFolder(root)).settle(storedVersion(intent.follows()), highest);
             }
             // The log goes higher only once the old table has passed it, after which no earlier attempt can publish it.
             long least = Math.max(earlier, highest) + GAP;
@@ -102,7 +122,7 @@ public final class Recoveries {
                         placement,
                         intent.tableId(),
                         KeySearch.hash(intent.tableId()),
-                        version - GAP);
+                        Math.min(version - GAP, lastOldVersion));
                 return info(placement, version, intent.follows());
             } catch (LedgerlineException e) {
                 if (e.code() != ErrorCode.CONFLICT) {
@@ -120,23 +140,75 @@ public final class Recoveries {
             throw new LedgerlineException(
                     ErrorCode.CONFLICT,
                     "The table " + name + " was created, dropped or recovered during this recovery, which therefore"
-                            + " changed nothing. Remove "
-                            + placement.folder(root).location()
-                            + ", and look at the table before you run recover again.");
+                            + " changed nothing. Look at the table before you run recover again. The unused copy lies in "
+                            + placement.folder(root).location() + ".");
         }
         return next != null;
     }
 
-    private long lastVersionBeforeDrop(@Nullable CatalogRecord drop) {
-        CatalogRecord before = drop == null || drop.placement() != null || drop.number() == 0
-                ? null
-                : catalog.read(name, drop.number() - 1);
+    /**
+     * Keeps a recovery that may be a repeat from dropping what the table has acknowledged since its first run.
+     *
+     * @return the version that the table must not pass, if any
+     */
+    private @Nullable Long lastOldVersion(@Nullable CatalogRecord last, String source, @Nullable String discard) {
+        Placement holder = last == null ? null : last.placement();
+        if (last == null || holder == null) {
+            return null;
+        } else if (discard != null && !discard.equals(last.tableId())) {
+            throw new LedgerlineException(
+                    ErrorCode.CONFLICT,
+                    "The table " + name + " does not have the id that --discard names, perhaps because this recovery"
+                            + " has finished already. Nothing was written.");
+        }
+        Intent intent = discard == null ? soundIntentIn(holder) : null;
+        boolean isSameCopy = intent != null && intent.source().equals(source);
+        long version =
+                isSameCopy || (intent != null && new Unreported(holder.logFolder(root)).exists()) ? soundVersion() : -1;
+        if (version < 0) {
+            return null;
+        } else if (isUntouched(holder)) {
+            return version;
+        }
+        throw new LedgerlineException(
+                ErrorCode.CONFLICT,
+                "The table " + name + " was recovered "
+                        + (isSameCopy ? "from this very copy" : "by a command that never heard of its success")
+                        + ", and may have had commits since. Nothing was written. If you are repeating that command,"
+                        + " nothing is left to do. To give those commits up, pass --discard " + last.tableId() + ".");
+    }
+
+    private long lastVersionBeforeDrop(@Nullable CatalogRecord last) {
+        return last == null || last.placement() != null ? 0 : storedVersion(last);
+    }
+
+    /** The highest that the store shows of the last table that had the name. */
+    private long storedVersion(@Nullable CatalogRecord last) {
+        CatalogRecord before = catalog.lastHolder(last);
         Placement placement = before == null ? null : before.placement();
         if (placement == null) {
             return 0;
         }
-        try (StoredLog log = new StoredLog(placement.folder(root), placement.incarnation(), resources)) {
-            return log.beforeDamage().version();
+        try (StoredLog log = new StoredLog(Sources.LogIn.of(root, placement, null), resources)) {
+            return log.highestVersion();
+        }
+    }
+
+    /** Of the table that has the name, or -1 if there is none or it is damaged. */
+    private long soundVersion() {
+        try {
+            return ledger.table(name).describe(At.newest()).version();
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            return -1;
+        }
+    }
+
+    private boolean isUntouched(Placement placement) {
+        try (StoredLog log = new StoredLog(Sources.LogIn.of(root, placement, null), resources)) {
+            return FirstSlots.isUntouched(log.beforeDamage());
         }
     }
 
@@ -172,13 +244,14 @@ public final class Recoveries {
     }
 
     /** A log that has had commits was served once, under a catalog that has been lost. */
-    private boolean canGoOn(String id, @Nullable CatalogRecord last, String source) {
+    private boolean canGoOn(String id, @Nullable CatalogRecord last, String source, @Nullable Long lastOldVersion) {
         Placement placement = placementOf(id);
         try {
             Intent intent = Intent.in(placement.logFolder(root));
             return intent != null
                     && intent.source().equals(source)
                     && Objects.equals(intent.follows(), last)
+                    && Objects.equals(intent.lastOldVersion(), lastOldVersion)
                     && FirstSlots.isUntouched(new FirstSlots(root, name, placement, resources).state());
         } catch (CorruptException e) {
             return false;

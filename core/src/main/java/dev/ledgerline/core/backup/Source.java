@@ -4,17 +4,21 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a table is recovered from: a backup, or a table's own folder. */
 interface Source extends AutoCloseable {
-    /** A data file, and its checksum if that is known. */
-    record Original(StoredFile file, @Nullable Integer checksum) {}
+    /** A data file, its checksum if that is known, and where else to look if it is unsound. */
+    record Original(StoredFile file, @Nullable Integer checksum, Supplier<List<StoredFile>> spares) {}
 
     /** The folder, for messages. */
     String location();
 
     TableImage image();
+
+    /** The highest version that the folder tells of, whichever is recovered. */
+    long highestVersion();
 
     /** Holds the image's runs, and those of {@link #index}. */
     Storage storage();

@@ -5,77 +5,181 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds what the user means by a table's name and a place to recover it from. Writes nothing. */
-record Sources(Copier copier, @Nullable Long version) {
+/** Finds the one table, or folder of backups, that a name and a place stand for. Writes nothing. */
+record Sources(Copier copier, Recover.Options options) {
     private static final Pattern LOG_FOLDER = Pattern.compile("(.+)/" + Placement.METADATA + "(?:/([0-9a-f]{16}))?");
+    private static final Pattern MANIFESTS = Pattern.compile("(.+)/manifests");
+    private static final Pattern IN_A_STORE = Pattern.compile("(.*[^/])/([^/]+)");
 
-    private record LogIn(Store folder, String incarnation) {}
-
-    /** @param from a store of backups or of tables, one table's folder in either, or one log's folder */
-    Source find(Store from, String name) {
-        Matcher log = LOG_FOLDER.matcher(from.location());
-        if (log.matches()) {
-            return open(new LogIn(copier.open(log.group(1)), Objects.requireNonNullElse(log.group(2), "")));
-        }
-        for (Store folder : List.of(from.under(name), from)) {
-            BackupFolder backups = new BackupFolder(folder, copier.resources());
-            if (backups.backups().findAny().isPresent()) {
-                return BackupSource.of(backups, version);
-            }
-        }
-        List<LogIn> logs = logsOfName(from, name);
-        logs = logs.isEmpty() ? logsIn(from) : logs;
-        if (logs.size() > 1) {
-            throw LedgerlineException.badRequest("There are several logs that " + name
-                    + " could be recovered from. Give one of them to --from: "
-                    + logs.stream()
-                            .map(one -> StoredLog.logFolder(one.folder(), one.incarnation())
-                                    .location())
-                            .collect(Collectors.joining(", "))
-                    + ".");
-        } else if (logs.isEmpty()) {
-            throw LedgerlineException.notFound(from.location() + " holds no finished backup and no table named " + name
-                    + ". To recover one of another name, give its own folder to --from.");
-        }
-        return open(logs.get(0));
+    sealed interface Candidate {
+        /** What {@code --from} takes to mean this one alone. */
+        String address();
     }
 
-    /** The log that the store's catalog names, or else those of a dropped table and of the folder of that name. */
-    private List<LogIn> logsOfName(Store store, String name) {
+    private record Backups(BackupFolder folder) implements Candidate {
+        @Override
+        public String address() {
+            return folder.store().location() + "/manifests";
+        }
+    }
+
+    /**
+     * A table's log.
+     *
+     * @param milestones where its store's catalog keeps how far it has reached
+     * @param name the one that it was looked up by, unless the user gave its folder
+     */
+    record LogIn(
+            Store folder,
+            String incarnation,
+            @Nullable Store milestones,
+            @Nullable String name) implements Candidate {
+        static LogIn of(Store store, Placement placement, @Nullable String name) {
+            return new LogIn(
+                    placement.folder(store),
+                    placement.incarnation(),
+                    Catalog.milestoneFolder(store, placement.firstName(), placement),
+                    name);
+        }
+
+        Store logFolder() {
+            return StoredLog.logFolder(folder, incarnation);
+        }
+
+        @Override
+        public String address() {
+            return logFolder().location();
+        }
+    }
+
+    /** @param from a store of backups or of tables, one table's folder in either, or a candidate's address */
+    Candidate find(Store from, String name) {
+        List<Candidate> found = new ArrayList<>(backupsIn(from, name));
+        if (options.backup() == null) {
+            found.addAll(logsIn(from, name));
+        }
+        if (found.size() > 1) {
+            throw LedgerlineException.badRequest("There are several copies that " + name
+                    + " could be recovered from. Nothing was recovered. Give one of them to --from: "
+                    + found.stream().map(Candidate::address).collect(Collectors.joining(", ")) + ".");
+        } else if (found.isEmpty()) {
+            throw LedgerlineException.notFound(from.location() + " holds no finished backup "
+                    + (options.backup() == null ? "and no table named " : "of ") + name
+                    + ". To recover one of another name, give its own folder to --from.");
+        }
+        return found.get(0);
+    }
+
+    Source open(Candidate candidate) {
+        return candidate instanceof Backups backups
+                ? BackupSource.of(backups.folder(), options)
+                : FolderSource.of((LogIn) candidate, options.version(), copier);
+    }
+
+    private List<Backups> backupsIn(Store from, String name) {
+        Matcher address = MANIFESTS.matcher(from.location());
+        return Stream.concat(
+                        Stream.of(from.under(name), from),
+                        address.matches() ? Stream.of(copier.open(address.group(1))) : Stream.empty())
+                .map(folder -> new BackupFolder(folder, copier.resources()))
+                .filter(folder -> folder.backups().findAny().isPresent())
+                .limit(1)
+                .map(Backups::new)
+                .toList();
+    }
+
+    private List<LogIn> logsIn(Store from, String name) {
+        Matcher log = LOG_FOLDER.matcher(from.location());
+        if (log.matches()) {
+            return List.of(inFolder(copier.open(log.group(1)), Objects.requireNonNullElse(log.group(2), "")));
+        }
+        List<Placement> named = placementsOf(from, name);
+        if (!named.isEmpty()) {
+            return named.stream().map(one -> LogIn.of(from, one, name)).toList();
+        }
+        List<LogIn> own = new FolderLogs(from)
+                .logs().stream().map(one -> inFolder(from, one)).toList();
+        List<LogIn> used =
+                own.size() > 1 ? own.stream().filter(this::mayHaveCommits).toList() : own;
+        return used.isEmpty() ? own : used;
+    }
+
+    /** A create that was killed leaves a log without any. */
+    private boolean mayHaveCommits(LogIn place) {
+        try (StoredLog log = new StoredLog(place, copier.resources())) {
+            return log.whole().version() > 0;
+        } catch (CorruptException e) {
+            return true;
+        }
+    }
+
+    /** What the catalog names, even if the copy lacks it. Folders' names count only where the catalog says nothing. */
+    private List<Placement> placementsOf(Store store, String name) {
         Catalog catalog = new Catalog(store, copier.resources());
-        CatalogRecord record = catalog.newest(name);
-        boolean isDropped = record != null && record.placement() == null && record.number() > 0;
-        if (record != null && isDropped) {
-            record = catalog.read(name, record.number() - 1);
+        CatalogRecord record;
+        CatalogRecord holder;
+        try {
+            record = catalog.peek(name);
+            holder = catalog.lastHolder(record);
+        } catch (CorruptException e) {
+            return FolderLogs.createdAs(store, name);
         }
-        Placement named = record == null ? null : record.placement();
-        if (named == null || !new FolderLogs(named.folder(store)).logs().contains(named.incarnation())) {
-            return logsIn(store.under(name));
+        if (record == null || holder == null) {
+            return FolderLogs.createdAs(store, name).stream()
+                    .filter(log -> !awaitsFirstRecord(store, log))
+                    .toList();
         }
-        List<LogIn> logs = new ArrayList<>(List.of(new LogIn(named.folder(store), named.incarnation())));
-        if (isDropped && !named.location().equals(name)) {
-            logs.addAll(logsIn(store.under(name)));
+        Placement named = Objects.requireNonNull(holder.placement());
+        List<Placement> logs = new ArrayList<>(List.of(named));
+        if (record.placement() == null && !named.location().equals(name)) {
+            new FolderLogs(store.under(name)).logs().forEach(one -> logs.add(new Placement(name, one)));
         }
         return logs;
     }
 
-    private static List<LogIn> logsIn(Store folder) {
-        return new FolderLogs(folder)
-                .logs().stream()
-                        .map(incarnation -> new LogIn(folder, incarnation))
-                        .toList();
+    /** What a recovery left that was killed is no rival of its own source. */
+    private boolean awaitsFirstRecord(Store store, Placement placement) {
+        try (StoredLog log = new StoredLog(LogIn.of(store, placement, null), copier.resources())) {
+            Intent intent = Intent.in(placement.logFolder(store));
+            return intent != null && intent.follows() == null && FirstSlots.isUntouched(log.newest());
+        } catch (CorruptException e) {
+            return false;
+        }
     }
 
-    private Source open(LogIn log) {
-        return FolderSource.of(log.folder(), log.incarnation(), version, copier);
+    private LogIn inFolder(Store folder, String incarnation) {
+        Matcher path = IN_A_STORE.matcher(folder.location());
+        Store milestones = path.matches()
+                ? readableMilestones(copier.open(path.group(1)), new Placement(path.group(2), incarnation))
+                : null;
+        return new LogIn(folder, incarnation, milestones, null);
+    }
+
+    /** Whoever names one folder may have no right to what lies around it. */
+    private static @Nullable Store readableMilestones(Store around, Placement placement) {
+        if (!Catalog.isName(placement.firstName())) {
+            return null;
+        }
+        Store milestones = Catalog.milestoneFolder(around, placement.firstName(), placement);
+        try {
+            return milestones.list("", "", 1).isEmpty() ? null : milestones;
+        } catch (StoreException e) {
+            if (!e.isDenied()) {
+                throw e;
+            }
+            return null;
+        }
     }
 }

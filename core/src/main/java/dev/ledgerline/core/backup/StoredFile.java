@@ -34,22 +34,37 @@ record StoredFile(Store store, String name, long size) {
     }
 
     /** The CRC32C of all its bytes. */
-    int checksum() {
-        return read(ContentCheck.NONE, null, piece -> {});
+    int checksum(ContentCheck check) {
+        return read(check, null, piece -> {});
+    }
+
+    void require(int checksum) {
+        read(ContentCheck.NONE, checksum, piece -> {});
+    }
+
+    boolean has(int checksum) {
+        try {
+            require(checksum);
+            return true;
+        } catch (Unsound e) {
+            return false;
+        }
     }
 
     /**
      * Copies it, durably, unless {@code target} has the name already. A copy appears only if it is sound.
      *
      * @param expected its checksum, if that is known
-     * @return its checksum
+     * @return its checksum, or null if the name was taken
      */
-    int copyTo(Store target, String targetName, ContentCheck check, @Nullable Integer expected) {
+    @Nullable
+    Integer copyTo(Store target, String targetName, ContentCheck check, @Nullable Integer expected) {
         if (size <= STEP_BYTES) {
             ByteBuffer content = ByteBuffer.allocate((int) size);
             int checksum = read(check, expected, content::put);
             if (!target.create(targetName, content.flip())) {
                 target.makeDurable(targetName);
+                return null;
             }
             return checksum;
         }
@@ -58,11 +73,12 @@ record StoredFile(Store store, String name, long size) {
             try {
                 upload.finish();
             } catch (StoreException e) {
-                // Whoever else writes this name writes the same bytes.
-                if (target.size(targetName) != size) {
+                if (target.size(targetName) < 0
+                        && target.list(targetName + "/", "", 1).isEmpty()) {
                     throw e;
                 }
                 target.makeDurable(targetName);
+                return null;
             }
             return checksum;
         }

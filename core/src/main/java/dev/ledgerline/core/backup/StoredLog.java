@@ -1,5 +1,6 @@
 package dev.ledgerline.core.backup;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
@@ -7,7 +8,10 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.disk.SpillOverlay;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.replay.HighestVersion;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Replay;
 import dev.ledgerline.core.replay.RootName;
@@ -33,15 +37,15 @@ final class StoredLog implements AutoCloseable {
     private final Roots roots;
     private final History history;
 
-    /** @param folder the table's */
-    StoredLog(Store folder, String incarnation, Resources resources) {
-        this.folder = folder;
-        this.incarnation = incarnation;
+    StoredLog(Sources.LogIn place, Resources resources) {
+        this.folder = place.folder();
+        this.incarnation = place.incarnation();
         this.spill = resources.disk().newSpill();
         // A replay that goes around damage folds commits into runs of its own.
         this.storage = Storage.in(new SpillOverlay(logFolder(folder, incarnation), spill), resources);
-        this.log =
-                new Log(storage, Binding.unpublished(folder.location(), new Placement(folder.location(), incarnation)));
+        this.log = new Log(
+                storage,
+                Binding.ofCopy(folder.location(), new Placement(folder.location(), incarnation), place.milestones()));
         this.roots = new Roots(storage, log);
         this.history = new History(storage, log, roots);
     }
@@ -61,6 +65,30 @@ final class StoredLog implements AutoCloseable {
     /** The state at the end of the log, which must have no hole. */
     TableState newest() {
         return history.newest(List.of(), Set.of());
+    }
+
+    /** Like {@link #newest}, but the log must also have all that its milestone and its notices of loss tell of. */
+    TableState whole() {
+        // They are read first, since the log may be in use.
+        Milestone reached = log.milestones().newest().orElse(null);
+        List<SlotId> missed = log.notices().list();
+        TableState end = newest();
+        if (reached != null
+                && (reached.version() > end.version()
+                        || end.digestAt(reached.slot()).orElse(reached.digest()) != reached.digest())) {
+            throw log.lacks(reached.slotId());
+        }
+        for (SlotId slot : missed) {
+            if (!log.holdsOrHasPassed(slot)) {
+                throw log.lacks(slot);
+            }
+        }
+        return end;
+    }
+
+    /** As far as can be told, even if the log is damaged or gone. */
+    long highestVersion() {
+        return HighestVersion.of(storage.store(), log, roots);
     }
 
     /** The state before the first slot that is lost or damaged. */
@@ -93,7 +121,19 @@ final class StoredLog implements AutoCloseable {
             }
         }
         Versions.requireReplayable(head, version);
-        return TableImage.of(head.version() == version ? head : history.replayTo(head, version, Set.of()));
+        return imageAt(head, version);
+    }
+
+    TableImage imageAt(TableState head, long version) {
+        // A seal leaves the files in the state, but a drop of format 1 or 2 clears them, and takes no version.
+        boolean mayBeCleared =
+                incarnation.isEmpty() && !head.exists() && head.files().liveFiles() == 0;
+        boolean isHead = head.identity() == null || (head.version() == version && !mayBeCleared);
+        TableState state = isHead ? head : history.replayTo(head, version, Set.of());
+        if (state.identity() == null || (mayBeCleared && !state.exists())) {
+            throw LedgerlineException.notFound("The log in " + folder.location() + " ends without a table.");
+        }
+        return TableImage.of(state);
     }
 
     private @Nullable TableState readIfSound(RootName name) {

@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.VersionRange;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.Snapshot;
@@ -14,11 +15,13 @@ import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a table, without its history or its upkeep.
  *
  * @param keys with {@code receipts}, the idempotency keys of this version and earlier ones
+ * @param sameColumns the versions that had this one's columns. Null in format 3
  */
 record TableImage(
         @Tag("f") Features features,
@@ -29,7 +32,8 @@ record TableImage(
         @Tag("e") Map<String, Entry.Epoch> epochs,
         @Tag("l") Snapshot files,
         @Tag("k") List<DatedRun> keys,
-        @Tag("r") List<Receipt> receipts) {
+        @Tag("r") List<Receipt> receipts,
+        @Tag("c") @Nullable List<VersionRange> sameColumns) {
     TableImage {
         // A copy is a write: it would lose what an unknown feature keeps elsewhere.
         features.requireWritable();
@@ -46,7 +50,14 @@ record TableImage(
                 state.epochs(),
                 layout.files(),
                 layout.keys(),
-                layout.receipts());
+                layout.receipts(),
+                state.versionsWithSameColumns());
+    }
+
+    List<VersionRange> versionsWithSameColumns() {
+        return sameColumns != null
+                ? sameColumns
+                : List.of(new VersionRange(definition.revision() == 0 ? 0 : version, version));
     }
 
     /** The runs that it names and does not carry. */

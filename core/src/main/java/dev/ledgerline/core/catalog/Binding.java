@@ -2,6 +2,7 @@ package dev.ledgerline.core.catalog;
 
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,27 +11,34 @@ import org.jspecify.annotations.Nullable;
 public final class Binding {
     private final String name;
     private final Placement placement;
+    private final @Nullable Store milestonesOfCopy;
     private volatile @Nullable Published published;
     private volatile boolean hasEnded;
     private volatile boolean isRenewed;
 
     private record Published(Catalog catalog, CatalogRecord record) {}
 
-    private Binding(String name, Placement placement) {
+    private Binding(String name, Placement placement, @Nullable Store milestonesOfCopy) {
+        this.milestonesOfCopy = milestonesOfCopy;
         this.name = name;
         this.placement = placement;
     }
 
     /** For a record that names a log. */
     public static Binding of(Catalog catalog, CatalogRecord record) {
-        Binding binding = new Binding(record.name(), Objects.requireNonNull(record.placement()));
+        Binding binding = new Binding(record.name(), Objects.requireNonNull(record.placement()), null);
         binding.publishedAs(catalog, record);
         return binding;
     }
 
     /** For a log that is being prepared, or a copy that is being read. It is in force, and never asks the catalog. */
     public static Binding unpublished(String name, Placement placement) {
-        return new Binding(name, placement);
+        return new Binding(name, placement, null);
+    }
+
+    /** The same for a log that is only read, with the milestones that its own store has of it. */
+    public static Binding ofCopy(String name, Placement placement, @Nullable Store milestones) {
+        return new Binding(name, placement, milestones);
     }
 
     /** Must come before the log is served. */
@@ -54,7 +62,9 @@ public final class Binding {
 
     /** Where the catalog keeps how far this log has reached. Empty while the log is unpublished. */
     public Optional<Store> milestoneFolder() {
-        return Optional.ofNullable(published).map(own -> own.catalog().milestoneFolder(placement));
+        return Optional.ofNullable(published)
+                .map(own -> own.catalog().milestoneFolder(placement))
+                .or(() -> Optional.ofNullable(milestonesOfCopy));
     }
 
     /** Whether the catalog named this log at some moment during the call. Two small requests, side by side. */
@@ -98,6 +108,18 @@ public final class Binding {
             own.catalog().renew(own.record());
             isRenewed = true;
         }
+    }
+
+    /** What is wrong with the record's copies. */
+    public List<String> recordProblems() {
+        Published own = published;
+        return own == null ? List.of() : own.catalog().problemsOf(own.record());
+    }
+
+    /** Like {@link #renewRecord}, however often that has been done. */
+    public void mendRecord() {
+        isRenewed = false;
+        renewRecord();
     }
 
     /** Like {@link #isInForce}, for a caller that has written nothing. */

@@ -12,6 +12,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,7 @@ public final class Catalog {
 
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
     private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
-    private static final Pattern NUMBER = Pattern.compile("\\d{12}(-copy)?");
-    /** Each record has a second copy, since its loss would give the name back to the table before. */
-    private static final String COPY = "-copy";
-
+    private static final Pattern NUMBER = Pattern.compile("\\d{12}(-copy\\d*)?");
     private static final String MARK = FOLDER + "_migrated";
     /** People and tools may leave other things among the records. */
     private static final int LISTED = 8;
@@ -125,22 +123,38 @@ public final class Catalog {
         });
     }
 
-    /** A name that is reserved belongs to the table as soon as its old one has been freed for it. */
+    /** Like {@link #newest}, for a store that must be left as it is. A log of format 1 or 2 may have no record. */
+    public @Nullable CatalogRecord peek(String name) {
+        CatalogRecord stored = newestStored(name);
+        return stored == null ? null : Objects.requireNonNullElse(arrivalAfter(stored), stored);
+    }
+
+    /** The latest record up to {@code newest} that names a log. */
+    public @Nullable CatalogRecord lastHolder(@Nullable CatalogRecord newest) {
+        CatalogRecord record = newest;
+        while (record != null && record.placement() == null) {
+            record = record.number() == 0 ? null : read(record.name(), record.number() - 1);
+        }
+        return record;
+    }
+
     private boolean tryFinishRename(CatalogRecord record) {
+        CatalogRecord arrival = arrivalAfter(record);
+        if (arrival != null) {
+            publish(record, arrival);
+        }
+        return arrival != null;
+    }
+
+    /** A name that is reserved belongs to the table as soon as its old one has been freed for it. */
+    public @Nullable CatalogRecord arrivalAfter(CatalogRecord record) {
         Rename rename = record.reservation();
         CatalogRecord old = rename == null ? null : read(rename.from(), rename.fromNumber());
         if (rename == null || old == null || !rename.equals(old.departure())) {
-            return false;
+            return null;
         }
-        publish(
-                record,
-                CatalogRecord.binding(
-                        record.name(),
-                        record,
-                        rename.placement(),
-                        Objects.requireNonNull(record.tableId()),
-                        record.key()));
-        return true;
+        return CatalogRecord.binding(
+                record.name(), record, rename.placement(), Objects.requireNonNull(record.tableId()), record.key());
     }
 
     /** The record with this number, which is then durable, or null. */
@@ -172,14 +186,14 @@ public final class Catalog {
             if (last != null && last.placement() != null) {
                 condemn(last, last.placement());
             }
-            boolean isFirst = root.size(nameOf(name, next.number()) + COPY) < 0
-                    && Envelope.CATALOG.create(root, nameOf(name, next.number()), next);
+            String copy = new RecordCopies(root, name, next.number()).objectName(1);
+            boolean isFirst = root.size(copy) < 0 && Envelope.CATALOG.create(root, nameOf(name, next.number()), next);
             CatalogRecord winner = isFirst ? next : read(name, next.number());
             if (winner == null) {
                 throw LedgerlineException.busy("The catalog of " + name + " is being removed. Try again.");
             }
             try {
-                Envelope.CATALOG.create(root, nameOf(name, next.number()) + COPY, winner);
+                Envelope.CATALOG.create(root, copy, winner);
             } catch (StoreException e) {
                 LOG.debug("The audit of {} will copy its record: {}", name, e.detail());
             }
@@ -197,13 +211,37 @@ public final class Catalog {
         return root.under(FOLDER + name + "/0-reached" + (placement.isInPlace() ? "" : "-" + placement.incarnation()));
     }
 
-    /** Stores whichever of a record's two copies is absent, if the other is there. */
-    void renew(CatalogRecord record) {
-        String first = nameOf(record.name(), record.number());
-        for (String object : List.of(first, first + COPY)) {
-            if (root.size(object) < 0 && record.equals(fetchEither(record.name(), record.number(), false))) {
-                Envelope.CATALOG.create(root, object, record);
+    /** Makes up for a record's absent and damaged copies, unless it is gone or another by now. */
+    public void renew(CatalogRecord record) {
+        RecordCopies copies = new RecordCopies(root, record.name(), record.number());
+        try {
+            if (!record.equals(copies.fetch(false))) {
+                return;
             }
+        } catch (CorruptException e) {
+            LOG.warn("All copies of {} are damaged. Storing it again.", copies.objectName(0));
+        }
+        copies.complete(record);
+    }
+
+    /** A sentence for each damaged copy of the record that has not been made up for. */
+    List<String> problemsOf(CatalogRecord record) {
+        return new RecordCopies(root, record.name(), record.number())
+                .damage().stream()
+                        .map(damage -> "The object " + damage.objectName()
+                                + ", a copy of the table's catalog record, is damaged."
+                                + " `ledgerline checkpoint --full` stores another.")
+                        .toList();
+    }
+
+    /** The number of the name's newest record, if all its copies are damaged. */
+    public OptionalLong unreadableNumber(String name) {
+        OptionalLong newest = newestNumber(name);
+        try {
+            newest.ifPresent(number -> fetchEither(name, number, false));
+            return OptionalLong.empty();
+        } catch (CorruptException e) {
+            return newest;
         }
     }
 
@@ -256,37 +294,22 @@ public final class Catalog {
     }
 
     private @Nullable CatalogRecord newestStored(String name) {
+        OptionalLong number = newestNumber(name);
+        return number.isPresent() ? read(name, number.getAsLong()) : null;
+    }
+
+    private OptionalLong newestNumber(String name) {
         String prefix = FOLDER + name + "/";
         // All numbers begin alike, which keeps the listing out of the keys.
         return root.list(prefix + Ordinals.descending(0).charAt(0), "", LISTED).stream()
                 .map(object -> object.substring(prefix.length()))
                 .filter(NUMBER.asMatchPredicate())
-                .findFirst()
-                .map(digits -> read(name, Ordinals.parseDescending(digits.replace(COPY, ""))))
-                .orElse(null);
+                .mapToLong(digits -> Ordinals.parseDescending(digits.split("-", 2)[0]))
+                .findFirst();
     }
 
     private @Nullable CatalogRecord fetchEither(String name, long number, boolean durably) {
-        CorruptException damage = null;
-        for (String object : List.of(nameOf(name, number), nameOf(name, number) + COPY)) {
-            try {
-                CatalogRecord record = Envelope.CATALOG.read(root, object, CatalogRecord.class);
-                if (record == null) {
-                    continue;
-                } else if (record.number() != number || !record.name().equals(name)) {
-                    throw new CorruptException(object, "it is record " + record.number() + " of " + record.name());
-                } else if (durably) {
-                    root.makeDurable(object);
-                }
-                return record;
-            } catch (CorruptException e) {
-                damage = e;
-            }
-        }
-        if (damage != null) {
-            throw damage;
-        }
-        return null;
+        return new RecordCopies(root, name, number).fetch(durably);
     }
 
     private boolean awaitsMigration(String name) {

@@ -72,7 +72,7 @@ public record CatalogRecord(
         return placement != null && placement.isInPlace();
     }
 
-    private CatalogRecord followedBy(@Nullable Placement next, @Nullable String id, String nextKey) {
+    public CatalogRecord followedBy(@Nullable Placement next, @Nullable String id, String nextKey) {
         List<String> former = Stream.concat(
                         Stream.ofNullable(placement).map(Placement::location), formerLocations.stream())
                 .limit(KEPT_LOCATIONS)

@@ -25,6 +25,15 @@ public final class FolderLogs {
         this.metadata = folder.under(Placement.METADATA);
     }
 
+    /** The logs in all folders that tables of this name have been given. */
+    public static List<Placement> createdAs(Store root, String name) {
+        return root.folders("").stream()
+                .filter(folder -> folder.equals(name) || folder.startsWith(Placement.prefixOfLaterFolders(name)))
+                .flatMap(folder -> new FolderLogs(root.under(folder))
+                        .logs().stream().map(incarnation -> new Placement(folder, incarnation)))
+                .toList();
+    }
+
     /** The incarnations that have slots or roots here. That of a log of format 1 or 2 is empty. */
     public List<String> logs() {
         return Stream.concat(

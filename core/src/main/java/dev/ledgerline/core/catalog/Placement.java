@@ -49,7 +49,7 @@ public record Placement(@Tag("l") String location, @Tag("i") String incarnation)
     }
 
     /** The name that its table was created with. */
-    String firstName() {
+    public String firstName() {
         int end = location.indexOf(SEPARATOR);
         return end < 0 ? location : location.substring(0, end);
     }

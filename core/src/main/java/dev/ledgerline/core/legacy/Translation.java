@@ -97,6 +97,7 @@ public final class Translation implements OldFormats {
                 List.copyOf(refusals),
                 null,
                 0,
+                null,
                 null);
     }
 

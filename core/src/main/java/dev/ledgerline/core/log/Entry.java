@@ -383,10 +383,13 @@ public sealed interface Entry {
      * catalog record names yet takes this.
      *
      * @param keys with {@code receipts}, those of the table that this one is a copy of
+     * @param sameColumns the versions of that table which had this one's columns. Null in format 3
      */
     @Tag("recover")
     record Recovered(
             @Tag("v") long version,
             @Tag("k") List<DatedRun> keys,
-            @Tag("r") List<Receipt> receipts) implements Entry {}
+            @Tag("r") List<Receipt> receipts,
+            @Tag("c") @Nullable List<VersionRange> sameColumns)
+            implements Entry {}
 }

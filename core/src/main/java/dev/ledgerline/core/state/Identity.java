@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param successor the catalog record in the log's seal, or null if it has none
  * @param revisedVersion the last version that changed an existing column, or 0
  * @param naming null if no rename has been tried
+ * @param origin null unless the table was recovered, in format 4 or later
  */
 public record Identity(
         @Tag("i") String id,
@@ -28,7 +29,8 @@ public record Identity(
         @Tag("r") List<Refusal> refusals,
         @Tag("n") @Nullable CatalogRecord successor,
         @Tag("c") long revisedVersion,
-        @Tag("m") @Nullable Naming naming) {
+        @Tag("m") @Nullable Naming naming,
+        @Tag("o") @Nullable Origin origin) {
     public static final int KEPT_KEYS = 256;
 
     /** The hash of an idempotency key, and the table that its write created or dropped. */
@@ -47,18 +49,37 @@ public record Identity(
                 before == null ? List.of() : before.refusals,
                 null,
                 0,
+                null,
                 null);
     }
 
     Identity after(Entry.Dropped entry) {
         return new Identity(
-                id, createdSlot, definition, true, plus(keys, entry.key(), id), refusals, null, revisedVersion, naming);
+                id,
+                createdSlot,
+                definition,
+                true,
+                plus(keys, entry.key(), id),
+                refusals,
+                null,
+                revisedVersion,
+                naming,
+                origin);
     }
 
     Identity after(Entry.NameRefused entry) {
         Refusal refusal = new Refusal(entry.key(), entry.timeMillis());
         return new Identity(
-                id, createdSlot, definition, dropped, keys, latest(refusals, refusal), null, revisedVersion, naming);
+                id,
+                createdSlot,
+                definition,
+                dropped,
+                keys,
+                latest(refusals, refusal),
+                null,
+                revisedVersion,
+                naming,
+                origin);
     }
 
     public boolean hasRefused(String hash) {
@@ -67,16 +88,22 @@ public record Identity(
 
     Identity after(Entry.Sealed entry) {
         return new Identity(
-                id, createdSlot, definition, true, keys, refusals, entry.successor(), revisedVersion, naming);
+                id, createdSlot, definition, true, keys, refusals, entry.successor(), revisedVersion, naming, origin);
     }
 
     Identity withDefinition(TableDefinition next, long version) {
         long revised = next.revision() == definition.revision() ? revisedVersion : version;
-        return new Identity(id, createdSlot, next, dropped, keys, refusals, null, revised, naming);
+        return new Identity(id, createdSlot, next, dropped, keys, refusals, null, revised, naming, origin);
     }
 
     Identity withNaming(Naming next) {
-        return new Identity(id, createdSlot, definition, dropped, keys, refusals, successor, revisedVersion, next);
+        return new Identity(
+                id, createdSlot, definition, dropped, keys, refusals, successor, revisedVersion, next, origin);
+    }
+
+    Identity withOrigin(@Nullable Origin next) {
+        return new Identity(
+                id, createdSlot, definition, dropped, keys, refusals, successor, revisedVersion, naming, next);
     }
 
     /** Later formats keep the key of every create, so no table that has one goes back to format 1. */

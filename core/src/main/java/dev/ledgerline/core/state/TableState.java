@@ -10,6 +10,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.VersionRange;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Snapshot;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,8 @@ public record TableState(
         @Tag("m") List<Entry.MergeOpened> merges,
         @Tag("e") Map<String, Entry.Epoch> epochs,
         @Tag("u") Upkeep upkeep) {
+    private static final int KEPT_RECOVERIES = 256;
+
     public static final TableState BLANK = new TableState(
             Features.NONE, -1, Chain.UNBEGUN, 0, 0, null, null, Layout.EMPTY, List.of(), Map.of(), Upkeep.NONE);
 
@@ -59,13 +63,32 @@ public record TableState(
         return requireIdentity().definition();
     }
 
-    /** Whether a later version than this has renamed, dropped or widened a column, or given a struct a field. */
+    /** Whether a later version than this may have renamed, dropped or widened a column, or given a struct a field. */
     public boolean hasChangedColumnsSince(long earlier) {
-        return Math.max(0, earlier) < revisedVersion();
+        Origin origin = origin();
+        long stated = Math.max(0, earlier);
+        return stated < revisedVersion() || (origin != null && origin.mayHaveOtherColumns(stated));
+    }
+
+    /** The versions up to this one for which {@link #hasChangedColumnsSince} is false, or the earliest of them. */
+    public List<VersionRange> versionsWithSameColumns() {
+        Origin origin = Objects.requireNonNullElse(origin(), new Origin(0, List.of()));
+        return revisedVersion() > 0
+                ? List.of(new VersionRange(revisedVersion(), version))
+                : Stream.concat(
+                                origin.sameColumns().stream().limit(KEPT_RECOVERIES),
+                                Stream.of(new VersionRange(origin.firstVersion(), version)))
+                        .toList();
+    }
+
+    public @Nullable Origin origin() {
+        return identity == null ? null : identity.origin();
     }
 
     public long revisedVersion() {
-        return requireIdentity().revisedVersion();
+        long revised = requireIdentity().revisedVersion();
+        // A recovery of format 3 did not note when its table's columns had changed.
+        return revised == 0 && origin() == null && definition().revision() > 0 ? oldestVersion() : revised;
     }
 
     public long createdSlot() {

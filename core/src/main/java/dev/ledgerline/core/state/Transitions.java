@@ -328,7 +328,9 @@ public final class Transitions {
 
     private static TableState recover(TableState state, Entry.Recovered entry) {
         Layout layout = state.layout();
-        return state.withLayout(layout.withShelf(RecordKind.KEYS, plus(layout.keys(), entry.keys()))
+        Origin origin = entry.sameColumns() == null ? null : new Origin(entry.version(), entry.sameColumns());
+        return state.withIdentity(state.requireIdentity().withOrigin(origin))
+                .withLayout(layout.withShelf(RecordKind.KEYS, plus(layout.keys(), entry.keys()))
                         .withReceipts(plus(layout.receipts(), entry.receipts())))
                 .withUpkeep(state.upkeep().vacuumed(entry.version()));
     }

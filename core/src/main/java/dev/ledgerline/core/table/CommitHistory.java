@@ -5,6 +5,8 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DefinitionSize;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
@@ -52,6 +54,15 @@ final class CommitHistory {
             return bytes.addAndGet(VIEW_BYTES + commit.change().inlineBytes()) < COMMITS_AT_ONCE_BYTES;
         });
         return found;
+    }
+
+    void requireFollowable(TableState head, long version) {
+        if (version >= 0
+                && version + 1 == head.oldestVersion()
+                && table.versions().slotOf(head, version + 1).entries().stream()
+                        .anyMatch(Entry.Recovered.class::isInstance)) {
+            throw Versions.expired("Version " + version, head);
+        }
     }
 
     /** The newest columns serve for any version since the last change of an existing one. */

@@ -144,6 +144,11 @@ public final class Ledger implements AutoCloseable {
         names.bind(names.keyOf(requireName(name), "bind", key), expected, placement, tableId, highestOldVersion);
     }
 
+    /** For a drop or a recovery, which must work even if the name's record in the catalog is damaged. */
+    public void rebuildRecordIfLost(String name) {
+        new RecordRepair(root, catalog, finder.unnamed()).rebuildIfLost(requireName(name));
+    }
+
     /** The highest version of the table of this name that can be found, even if its log is damaged; -1 if there is none. */
     public long highestVersion(String name) {
         return names.highestVersion(requireName(name));

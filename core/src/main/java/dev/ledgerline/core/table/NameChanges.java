@@ -8,26 +8,20 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Decisions;
 import dev.ledgerline.core.catalog.FolderLogs;
+import dev.ledgerline.core.catalog.OccupiedFolders;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Milestones.Milestone;
-import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.log.SlotName;
+import dev.ledgerline.core.replay.HighestVersion;
 import dev.ledgerline.core.replay.Listing;
-import dev.ledgerline.core.replay.RootName;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -110,6 +104,7 @@ final class NameChanges {
 
     /** Returns the id of the table that {@code key} has created, now or before. */
     String create(NameKey key, String id, TableDefinition definition) {
+        new OccupiedFolders(root).noteRoot(definition.root());
         return attempt(key.name(), holder -> {
             String earlier = key.outcome(holder.state);
             if (earlier != null) {
@@ -226,33 +221,8 @@ final class NameChanges {
             return holder.isTaken() ? holder.version() : -1;
         }
         TableLog table = holder.table.log();
-        long highest = table.head().peek().version();
-        highest = Math.max(
-                highest,
-                table.roots().newestFirst().findFirst().map(RootName::version).orElse(0L));
-        highest = Math.max(
-                highest,
-                table.log().milestones().newest().map(Milestone::version).orElse(0L));
-        Store store = table.storage().store();
-        Deque<String> last = new ArrayDeque<>();
-        Listing.of(store, SlotName.FOLDER)
-                .filter(object -> SlotName.parse(object).isPresent())
-                .forEachOrdered(object -> {
-                    last.addLast(object);
-                    if (last.size() > 2 * Log.MAX_IN_FLIGHT) {
-                        last.removeFirst();
-                    }
-                });
-        // A fence may not know the version that it follows, and a damaged slot does not tell.
-        for (String object : last) {
-            try {
-                Slot slot = Envelope.SLOT.read(store, object, Slot.class);
-                highest = Math.max(highest, slot == null ? 0 : slot.version());
-            } catch (LedgerlineException e) {
-                requireDamage(e);
-            }
-        }
-        return highest;
+        return Math.max(
+                table.head().peek().version(), HighestVersion.of(table.storage().store(), table.log(), table.roots()));
     }
 
     /** Runs {@code change} on what the name stands for, and again while it returns null or that has changed. */
@@ -347,7 +317,7 @@ final class NameChanges {
         }
     }
 
-    /** Chooses where a new table will lie. The name's own folder goes to its first table, unless another log has it. */
+    /** Chooses where a new table will lie. The name's own folder goes to its first table, unless it holds another's files. */
     private Placement place(String name, @Nullable CatalogRecord last) {
         Placement placement = Placement.fresh(name, last == null && isVacant(name), resources.platform());
         return new FolderLogs(placement.folder(root)).shutOutOldFormats() ? placement : place(name, last);
@@ -362,7 +332,7 @@ final class NameChanges {
                     ? new TableEndedException(name)
                     : LedgerlineException.badRequest(finder.unnamed().remedy(name, name) + " No table was created.");
         }
-        return !folder.hasOldLog();
+        return !folder.hasOldLog() && !new OccupiedFolders(root).contains(name);
     }
 
     /** Deletes a prepared log that has lost the race for its record. Nothing names it, so a failure costs only room. */

@@ -319,6 +319,9 @@ public final class Table {
      * Writes a checkpoint of the newest version and returns that version. A full one shares no object with any other.
      */
     public long checkpoint(boolean full) {
+        if (full) {
+            resolver.served().table().binding().mendRecord();
+        }
         return resolver.resolved().shared().router().send(new Request.Checkpoint(full));
     }
 
@@ -339,6 +342,14 @@ public final class Table {
      */
     public List<CommitView> commits(long first, long last) {
         return resolver.withHead((on, head) -> on.history().commits(head, first, last));
+    }
+
+    /** Throws {@code version_expired} if the next commit is a recovery's, which is no difference from this version. */
+    public void requireFollowable(long version) {
+        resolver.withHead((on, head) -> {
+            on.history().requireFollowable(head, version);
+            return head;
+        });
     }
 
     /** Like {@link #reading}, on those files of the version before this one that it removed or replaced. */
@@ -384,6 +395,7 @@ public final class Table {
                 on.table().current();
             }
             List<String> problems = new ArrayList<>(report.problems());
+            problems.addAll(on.table().binding().recordProblems());
             problems.addAll(finder.unnamed().putBack(on.table()));
             return new VerifyReport(report.version(), report.files(), report.objects(), problems);
         });

@@ -81,9 +81,7 @@ final class TableFinder {
     LedgerlineException notFound(String name, @Nullable CatalogRecord newest) {
         Rename departure = newest == null ? null : newest.departure();
         if (departure != null) {
-            return LedgerlineException.notFound(
-                    "There is no table named %s. It was renamed to %s, and keeps its folder. Repeat there any write whose outcome is unknown."
-                            .formatted(name, departure.to()));
+            return new TableRenamedException(name, departure.to());
         }
         String hint = newest != null && newest.reservation() == null
                 ? " It was dropped. While its folder or a backup is left, `ledgerline recover` brings it back."

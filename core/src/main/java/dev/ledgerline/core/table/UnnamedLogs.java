@@ -29,7 +29,7 @@ record UnnamedLogs(Store root, Resources resources) {
     String remedy(String name, String location) {
         String folder = root.under(location).location();
         return ("The folder %s holds a log that the store's catalog does not name. If it is a whole copy of a table,"
-                        + " make it one with `ledgerline recover %s --from %s`. Otherwise remove it.")
+                        + " make it one with `ledgerline recover %s --from %s`. Otherwise move it out of the store.")
                 .formatted(folder, name, folder);
     }
 
@@ -46,7 +46,8 @@ record UnnamedLogs(Store root, Resources resources) {
      */
     List<String> putBack(TableLog served) {
         CatalogRecord record = served.binding().record();
-        long oldestVersion = served.head().peek().oldestVersion();
+        // A create that was killed leaves a log at version 0.
+        long oldestVersion = Math.max(1, served.head().peek().oldestVersion());
         return (record == null ? List.<String>of() : record.formerLocations())
                 .stream()
                         .filter(location -> new FolderLogs(root.under(location))
@@ -73,6 +74,10 @@ record UnnamedLogs(Store root, Resources resources) {
     }
 
     /** Empty if the log is damaged. */
+    Optional<TableState> endOf(String name, Placement placement) {
+        return endOf(open(name, placement));
+    }
+
     private static Optional<TableState> endOf(TableLog log) {
         try {
             return Optional.of(log.history().newest(List.of(), Set.of()));

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 
 class BackupTest {
     private static final Backup.Options ALLOW_MISSING = new Backup.Options(true, false);
+    private static final Recover.Options WHAT_IS_THERE = new Recover.Options(null, false, true);
 
     private final Site site = new Site();
     private final Node node = site.start().create();
@@ -169,7 +170,8 @@ class BackupTest {
                     quick.removeEntry("a");
                     quick.append("e").backup();
                 });
-                slow.backup();
+                long number = slow.backUpInto(Site.BACKUPS, Site.PLAIN).number();
+                assertThat(fork.backedUp(Site.FREE.withBackup(number))).containsOnlyKeys("a", "b", "c", "d");
                 assertThat(fork.backedUp()).as("overlap at step %d", step).isEqualTo(quick.contents());
             }
         }
@@ -183,7 +185,7 @@ class BackupTest {
         dying.store.crashAt(2000, Kind.CREATE.of("/data/"));
         assertThatThrownBy(dying::backup).isInstanceOf(SimulatedCrash.class);
 
-        assertThat(node.backup().copiedFiles()).isEqualTo(3000 - 1024);
+        assertThat(node.backup().copiedFiles()).isEqualTo(1000);
         assertThat(site.backedUp()).isEqualTo(node.contents());
     }
 
@@ -211,7 +213,7 @@ class BackupTest {
         assertRefused(ErrorCode.NOT_FOUND, site::backedUp).hasMessageContaining("no finished backup");
 
         assertThat(node.backup(ALLOW_MISSING).missingFiles()).isEqualTo(1);
-        assertThat(site.backedUp()).isEqualTo(Map.of("a", "rows of a", "b", ""));
+        assertThat(site.backedUp(WHAT_IS_THERE)).isEqualTo(Map.of("a", "rows of a", "b", ""));
     }
 
     @Test
@@ -225,14 +227,15 @@ class BackupTest {
     }
 
     @Test
-    void aTableWhoseFilesAllLieElsewhereIsBackedUpByItsEntries() {
+    void aTableWhoseFilesAllLieElsewhereIsBackedUpByItsEntriesIfThatIsAllowed() {
         node.commit(new Edit(Map.of("a", 5L, "b", 6L), Set.of()), CommitOptions.NONE);
         site.put("served/t/_staging/note", "no data file");
         site.put("served/t/README", "nor this");
-        assertThat(node.backup().missingFiles()).isEqualTo(2);
+        assertRefused(ErrorCode.CORRUPT, node::backup);
+        assertThat(node.backup(ALLOW_MISSING).missingFiles()).isEqualTo(2);
 
         Node elsewhere = site.start("elsewhere");
-        assertThat(elsewhere.recover(Site.FREE).copy().missingFiles()).isEqualTo(2);
+        assertThat(elsewhere.recover(WHAT_IS_THERE).copy().missingFiles()).isEqualTo(2);
         assertThat(elsewhere.entries()).isEqualTo(node.entries());
 
         node.append("_first", "last");
@@ -240,7 +243,7 @@ class BackupTest {
         List<StoreStep> steps = node.store.recordSteps();
         node.backup(ALLOW_MISSING);
         assertThat(steps).noneMatch(step -> step.name().equals("served/t/a"));
-        assertThat(site.backedUp()).isEqualTo(node.contents());
+        assertThat(site.backedUp(WHAT_IS_THERE)).isEqualTo(node.contents());
     }
 
     @Test

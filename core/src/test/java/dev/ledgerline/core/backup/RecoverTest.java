@@ -269,6 +269,23 @@ class RecoverTest {
     }
 
     @Test
+    void soTheyDoIfOneKnowsMoreOfADamagedTable() {
+        site.remove("served/t/");
+        site.remove("served/_catalog/t/0-reached");
+        Node quick = site.start();
+        AtomicLong published = new AtomicLong();
+
+        new Recover(node.copier(), REPLACE).run(node.store.under(Site.BACKUPS), NAME, node.recoveries()::begin, id -> {
+            node.store.at(
+                    0,
+                    Kind.CREATE.of(id + "/terms/"),
+                    () -> published.set(quick.recoveries().publish(id).version()));
+            return node.recoveries().publish(id);
+        });
+        assertThat(site.start().info().version()).isEqualTo(published.get()).isGreaterThan(HIGHEST);
+    }
+
+    @Test
     void aRecoveryThatWasPausedAtAnyStepUndoesNothingOfOneThatOvertookIt() {
         AtomicBoolean paused = new AtomicBoolean(true);
         for (int step = 0; paused.getAndSet(false); step++) {
@@ -336,7 +353,12 @@ class RecoverTest {
         site.remove(slots.get(slots.size() - 1));
         assertRefused(ErrorCode.CORRUPT, () -> node.append("refused"));
 
-        assertThat(node.recover(REPLACE, "served").table().version()).isGreaterThan(lost);
+        assertRefused(ErrorCode.CORRUPT, () -> node.recover(REPLACE, "served"))
+                .hasMessageContaining("--version " + HIGHEST);
+        assertThat(node.recover(new Recover.Options(HIGHEST, true, false), "served")
+                        .table()
+                        .version())
+                .isGreaterThan(lost);
         assertThat(node.contents()).isEqualTo(before);
     }
 

@@ -73,7 +73,11 @@ final class Site implements AutoCloseable {
     }
 
     Node start(String folder) {
-        Node node = new Node(folder);
+        return start(folder, NAME);
+    }
+
+    Node start(String folder, String name) {
+        Node node = new Node(folder, name);
         nodes.add(node);
         return node;
     }
@@ -116,20 +120,30 @@ final class Site implements AutoCloseable {
 
     /** What a new store would hold after a recovery from the backups. */
     Map<String, String> backedUp() {
+        return backedUp(FREE);
+    }
+
+    Map<String, String> backedUp(Recover.Options options) {
         try (Site elsewhere = fork()) {
             elsewhere.remove(SERVED);
             Node node = elsewhere.start();
-            node.recover(FREE);
+            node.recover(options);
             return node.contents();
         }
     }
 
     @Override
     public void close() {
+        stopAll();
+    }
+
+    /** As if their processes were killed. */
+    void stopAll() {
         for (Node node : nodes) {
             node.ledger.planner().close();
             node.resources.close();
         }
+        nodes.clear();
     }
 
     /** A process that is both a command and its coordinator, and takes the table over whenever it writes. */
@@ -138,13 +152,15 @@ final class Site implements AutoCloseable {
         final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
         final Ledger ledger;
         ContentCheck check = ContentCheck.NONE;
+        private final String name;
 
-        private Node(String folder) {
+        private Node(String folder, String name) {
+            this.name = name;
             this.ledger = Ledger.embedded(store.under(folder), resources.resources());
         }
 
         Table table() {
-            return ledger.table(NAME);
+            return ledger.table(name);
         }
 
         TableInfo info() {
@@ -156,7 +172,7 @@ final class Site implements AutoCloseable {
         }
 
         Node create() {
-            ledger.create(NAME, DEFINITION);
+            ledger.create(name, DEFINITION);
             return this;
         }
 
@@ -203,9 +219,13 @@ final class Site implements AutoCloseable {
 
         /** The newest version's files, by path. One that is absent has no content. */
         Map<String, String> contents() {
+            return contentsAt(At.newest());
+        }
+
+        Map<String, String> contentsAt(At at) {
             String folder = folder();
             Map<String, String> contents = new TreeMap<>();
-            table().reading(At.newest(), view -> TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL))
+            table().reading(at, view -> TableFixture.plan(ledger, view, Condition.ALL, KeyRange.ALL))
                     .keySet()
                     .forEach(path -> {
                         byte[] content = objects().read(folder + "/" + path);
@@ -238,12 +258,16 @@ final class Site implements AutoCloseable {
         }
 
         CopyReport backup(Backup.Options options, String target) {
+            return backUpInto(target, options).copy();
+        }
+
+        Backup.Result backUpInto(String target, Backup.Options options) {
             TablePins pins = table().pins();
             PinInfo pin = pins.pin(Long.toHexString(clock.randomLong()));
-            CopyReport report =
-                    new Backup(store.under(target).under(NAME), copier(), options).run(pin, () -> pins.renew(pin.id()));
+            Backup.Result result =
+                    new Backup(store.under(target).under(name), copier(), options).run(pin, () -> pins.renew(pin.id()));
             pins.release(pin.id());
-            return report;
+            return result;
         }
 
         Recover.Result recover(Recover.Options options) {
@@ -252,15 +276,19 @@ final class Site implements AutoCloseable {
 
         Recover.Result recover(Recover.Options options, String from) {
             Recoveries recoveries = recoveries();
-            return new Recover(copier(), options).run(store.under(from), NAME, recoveries::begin, recoveries::publish);
+            return new Recover(copier(), options).run(store.under(from), name, recoveries::begin, recoveries::publish);
         }
 
         Recoveries recoveries() {
-            return new Recoveries(ledger, NAME);
+            return new Recoveries(ledger, name);
         }
 
         Copier copier() {
-            return new Copier(location -> store.under(relative(location)), resources.resources(), check, Meter.NONE);
+            return new Copier(
+                    location -> location.equals(store.location()) ? store : store.under(relative(location)),
+                    resources.resources(),
+                    check,
+                    Meter.NONE);
         }
     }
 }

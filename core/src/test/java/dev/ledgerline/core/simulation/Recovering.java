@@ -8,6 +8,8 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PinInfo;
+import dev.ledgerline.api.RecoveryInfo;
+import dev.ledgerline.api.RecoveryRequest;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.backup.Backup;
 import dev.ledgerline.core.backup.ContentCheck;
@@ -35,6 +37,8 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A name whose table is written, vacuumed, backed up and replaced by its backups, all at once. The commands that copy
@@ -152,7 +156,7 @@ final class Recovering {
                 .run(
                         machine.store.under(BACKUPS),
                         NAME,
-                        request -> ask(machine, ledger -> recoveriesOf(ledger).begin(request)),
+                        request -> ask(machine, ledger -> insistOn(ledger, request)),
                         id -> ask(machine, ledger -> recoveriesOf(ledger).publish(id)));
         world.truth.count("recovered");
         long version = result.table().version();
@@ -245,6 +249,19 @@ final class Recovering {
         return request(machine, request)
                 .or(() -> request(machine, request))
                 .orElseThrow(() -> LedgerlineException.busy("The request was refused or not answered."));
+    }
+
+    /** The rescuer means to go back to the same backup again. */
+    private static RecoveryInfo insistOn(Ledger ledger, RecoveryRequest request) {
+        try {
+            return recoveriesOf(ledger).begin(request);
+        } catch (LedgerlineException e) {
+            Matcher id = Pattern.compile("pass --discard (\\S+)\\.").matcher(e.detail());
+            if (!id.find()) {
+                throw e;
+            }
+            return recoveriesOf(ledger).begin(new RecoveryRequest(request.source(), true, id.group(1)));
+        }
     }
 
     private static Recoveries recoveriesOf(Ledger ledger) {

@@ -7,6 +7,7 @@ import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
+import dev.ledgerline.core.table.TableRenamedException;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Caller;
@@ -337,7 +338,10 @@ public final class Exchange implements Caller {
         if (problem.code() == ErrorCode.UNAUTHORIZED) {
             response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
         }
-        send(problem.status(), errors.contentType(), errors.encode(problem));
+        Problem told = cause instanceof TableRenamedException renamed && !access.covers(renamed.newName())
+                ? Problem.of(problem.code(), renamed.detailWithoutNewName())
+                : problem;
+        send(told.status(), errors.contentType(), errors.encode(told));
     }
 
     /** Follows the last byte of the reply. */

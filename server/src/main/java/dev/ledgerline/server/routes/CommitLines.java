@@ -102,6 +102,7 @@ final class CommitLines implements Listing.Source {
 
     /** Puts a commit line before each version's actions, and an end line after the last. */
     static CommitLines feed(Resources resources, Table table, long afterVersion, long lastVersion) {
+        table.requireFollowable(afterVersion);
         return new CommitLines(resources, table, afterVersion, lastVersion, true);
     }
 

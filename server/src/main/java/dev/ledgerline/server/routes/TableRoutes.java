@@ -121,6 +121,7 @@ record TableRoutes(Tables tables, Admission lanes) {
     private void drop(Exchange exchange) {
         Long version = exchange.query().optionalNumber("version");
         exchange.runIn(lanes.heavy(), () -> {
+            tables.ledger().rebuildRecordIfLost(exchange.table());
             tables.open(exchange).drop(CommitRoutes.keyOf(exchange), version);
             exchange.sendNoContent();
         });

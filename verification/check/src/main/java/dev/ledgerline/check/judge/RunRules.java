@@ -84,7 +84,9 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
                             && missedRemovedFolder(run, "lacks the file"));
         } else if (run.job() == Job.RECOVER || run.job() == Job.REPLACE) {
             List<Holder> met = holders.during(run.start(), run.end());
-            return run.status() == CONFLICT && met.size() > (run.job() == Job.REPLACE ? 1 : 0);
+            boolean mayBeARepeat = met.stream()
+                    .anyMatch(holder -> !holder.wasCreated && run.said().contains("--discard " + holder.id));
+            return run.status() == CONFLICT && (mayBeARepeat || met.size() > (run.job() == Job.REPLACE ? 1 : 0));
         }
         return switch (run.status()) {
             case NO_SUCH_THING ->

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 record Commands(Shell shell, Recorder recorder) {
     private static final Pattern FIRST_VERSION = Pattern.compile("[Vv]ersion (\\d+)");
     private static final Pattern RECOVERED_VERSION = Pattern.compile("holds version (\\d+)");
+    private static final Pattern DISCARD = Pattern.compile("pass --discard (\\S+)\\.");
     private static final Pattern LOCATION = Pattern.compile("It lies in (.+)\\.");
 
     Run append(long serial, Harm harm) throws IOException, InterruptedException {
@@ -32,14 +33,22 @@ record Commands(Shell shell, Recorder recorder) {
                 List.of("backup", NAME, "--to", shell.cluster().backupStore()));
     }
 
-    /** @param dropped the table whose folder is the source, or else the backups are */
+    /**
+     * Insists, if the command takes itself for a repeat.
+     *
+     * @param dropped the table whose folder is the source, or else the backups are
+     */
     Run recover(Job job, Optional<Holder> dropped, Harm harm) throws IOException, InterruptedException {
         String source = dropped.map(Holder::location).orElse(shell.cluster().backupStore());
         List<String> arguments = new ArrayList<>(List.of("recover", NAME, "--from", source));
         if (job == Job.REPLACE) {
             arguments.add("--replace");
         }
-        return run(job, dropped.map(Holder::id).orElse(""), harm, arguments);
+        String subject = dropped.map(Holder::id).orElse("");
+        Run run = run(job, subject, harm, arguments);
+        Optional<String> discarded = find(DISCARD, run.said());
+        discarded.ifPresent(id -> arguments.add("--discard=" + id));
+        return discarded.isPresent() ? run(job, subject, Harm.NONE, arguments) : run;
     }
 
     private Run run(Job job, String subject, Harm harm, List<String> arguments)

@@ -1,0 +1,114 @@
+package dev.ledgerline.core.backup;
+
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Names;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Reads all that a folder's earlier backups need, and copies again what is damaged and still in the table's folder. What a
+ * backup shares with the whole one after it is not read twice.
+ *
+ * @param mendRuns checks an image's runs but those that it is given, and replaces damaged ones
+ */
+record EarlierBackups(
+        BackupFolder folder,
+        DataFolders data,
+        Copier copier,
+        Tally tally,
+        BiConsumer<TableImage, List<RunRef>> mendRuns) {
+    /** Returns a sentence for each backup that stays damaged, unless another holds as much of the same version. */
+    List<String> mend(Manifest checked) {
+        List<String> problems = new ArrayList<>();
+        Map<BackupSummary.Subject, Long> fewestMissing = new HashMap<>();
+        fewestMissing.put(BackupSummary.of(0, checked).subject(), checked.missingFiles());
+        long[] numbers = folder.backups().toArray();
+        LongConsumer done = copier.meter().begin("Checking the earlier backups", numbers.length, "backups");
+        Manifest whole = checked;
+        for (long number : numbers) {
+            try {
+                Manifest manifest = folder.manifest(number);
+                BackupSummary.Subject subject =
+                        BackupSummary.of(number, manifest).subject();
+                if (manifest.missingFiles() < fewestMissing.getOrDefault(subject, Long.MAX_VALUE)) {
+                    mend(manifest, whole);
+                    whole = manifest;
+                    fewestMissing.put(subject, manifest.missingFiles());
+                }
+            } catch (CorruptException damage) {
+                problems.add(lost(number, "The object " + damage.objectName() + " is missing or damaged."));
+            } catch (StoredFile.Unsound damage) {
+                problems.add(lost(number, damage.detail()));
+            }
+            done.accept(1);
+        }
+        return problems;
+    }
+
+    private static String lost(long number, String cause) {
+        return "Backup " + number + " (" + BackupFolder.manifestName(number) + "): " + cause;
+    }
+
+    private void mend(Manifest manifest, Manifest whole) {
+        Storage storage = folder.storage();
+        mendRuns.accept(manifest.image(), whole.image().storedRuns());
+        manifest.index().stream()
+                .filter(run -> !whole.index().contains(run))
+                .forEach(run -> storage.readBack(run, Cores.Priority.BULK));
+        if (!manifest.hasDataFiles()) {
+            return;
+        }
+        try (FileWalk walk = new FileWalk(storage, manifest.image().files(), manifest.index());
+                FileWalk checked = new FileWalk(storage, whole.image().files(), whole.index())) {
+            Deque<FileWalk.File> ahead = new ArrayDeque<>();
+            for (List<FileWalk.File> batch = walk.nextBatch(); !batch.isEmpty(); batch = walk.nextBatch()) {
+                List<FileWalk.File> unchecked = batch.stream()
+                        .filter(file -> file.ownCopy() != null && !isShared(file, checked, ahead))
+                        .toList();
+                copier.resources().cores().forEachBlocking(unchecked.size(), i -> mend(unchecked.get(i)));
+            }
+        }
+    }
+
+    private void mend(FileWalk.File file) {
+        Copy copy = Objects.requireNonNull(file.ownCopy());
+        DataCopies copies = folder.copies();
+        try {
+            copies.fileOf(copy, file).require(copy.checksum());
+        } catch (StoredFile.Unsound damage) {
+            if (copies.sparesOf(copy, file).stream().noneMatch(spare -> spare.has(copy.checksum()))) {
+                // No pin keeps this file, so its path may be another's at any moment.
+                StoredFile original = data.fileOf(file);
+                if (!original.has(copy.checksum())
+                        || copies.store(original, file, copier.check(), tally::copied)
+                                        .checksum()
+                                != copy.checksum()) {
+                    throw damage;
+                }
+            }
+        }
+    }
+
+    /** Moves {@code checked} on to the path of {@code file}. {@code ahead} is what is left of its last batch. */
+    private static boolean isShared(FileWalk.File file, FileWalk checked, Deque<FileWalk.File> ahead) {
+        while (!ahead.isEmpty() || ahead.addAll(checked.nextBatch())) {
+            int order = Names.ORDER.compare(ahead.getFirst().path(), file.path());
+            if (order >= 0) {
+                Copy copy = ahead.getFirst().ownCopy();
+                return order == 0 && copy != null && copy.inRun(file.run()).equals(file.ownCopy());
+            }
+            ahead.removeFirst();
+        }
+        return false;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.ledgerline.core.backup;
+
+import static dev.ledgerline.core.backup.Site.REPLACE;
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.backup.Site.Node;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup that has succeeded has every file, and stays recoverable whatever comes after it. */
+class LastingBackupsTest {
+    private static final Backup.Options ALLOW_MISSING = new Backup.Options(true, false);
+    private static final Backup.Options CHECK = new Backup.Options(false, true);
+    private static final Recover.Options FIRST = new Recover.Options(2L, true, false);
+
+    private final Site site = new Site();
+    private final Node node = site.start().create().append("a", "b");
+    private final Map<String, String> first = node.contents();
+
+    @AfterEach
+    void close() {
+        site.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupAfterTheLossOfAllFilesHidesNoWholeOne(boolean isCompacted) {
+        node.backup();
+        site.remove("served/t/a");
+        site.remove("served/t/b");
+        if (isCompacted) {
+            node.table().checkpoint(true);
+        }
+
+        assertThat(node.backup(ALLOW_MISSING).missingFiles()).isEqualTo(isCompacted ? 2 : 0);
+        assertThat(site.backedUp()).isEqualTo(first);
+    }
+
+    @Test
+    void aBackupThatLacksFilesIsRecoveredOnlyIfThatIsAllowed() {
+        node.backup();
+        node.append("c");
+        site.remove("served/t/c");
+        node.backup(ALLOW_MISSING);
+
+        assertRefused(ErrorCode.CORRUPT, () -> node.recover(REPLACE))
+                .hasMessageContainingAll("--allow-missing", "--backup 1");
+        assertThat(node.recover(new Recover.Options(null, true, true)).copy().missingFiles())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aTableThatHasLostAllItsFilesGetsNoFirstBackup() {
+        site.remove("served/t/a");
+        site.remove("served/t/b");
+
+        assertRefused(ErrorCode.CORRUPT, node::backup).hasMessageContaining("is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCheckMendsEarlierBackups(boolean isStillLive) {
+        node.backup();
+        node.removeEntry(isStillLive ? "b" : "a");
+        site.objects().flipBit(site.only("backups/t/data/", "/a"), 2);
+
+        node.backup(CHECK);
+        node.recover(FIRST);
+        assertThat(node.contents()).isEqualTo(first);
+    }
+
+    @Test
+    void aCheckNamesAnEarlierBackupThatItCannotMend() {
+        node.backup();
+        node.add("a", "other row");
+        site.objects().flipBit(site.only("backups/t/data/", "/a"), 2);
+
+        assertRefused(ErrorCode.CORRUPT, () -> node.backup(CHECK)).hasMessageContainingAll("Backup 1", "/a is damaged");
+        assertThat(site.backedUp()).isEqualTo(node.contents());
+        assertRefused(ErrorCode.CORRUPT, () -> node.recover(FIRST));
+    }
+
+    @Test
+    void aRepeatOfAFailedBackupStoresNoFileTwice() {
+        site.remove("served/t/b");
+        assertRefused(ErrorCode.CORRUPT, node::backup);
+        assertRefused(ErrorCode.CORRUPT, node::backup);
+        site.put("served/t/b", "rows of b");
+        node.table().checkpoint(true);
+
+        assertThat(node.backup().copiedFiles()).isEqualTo(1);
+        assertThat(site.names("backups/t/data/")).hasSize(2);
+        assertThat(site.backedUp()).isEqualTo(first);
+    }
+}
