@@ -133,15 +133,6 @@ final class Bucket {
         }
     }
 
-    /** Fails unless its first attempt creates the object, since one that went unanswered may land at any time. */
-    void putOnce(String key, long length, Supplier<InputStream> content) {
-        Attempts attempts = creating(key, length);
-        if (!putIfAbsent(key, length, content, attempts, false) || attempts.isRetry()) {
-            throw new StoreException(
-                    "Could not create " + location(key) + " at the first attempt. Try again with a new name.");
-        }
-    }
-
     /** Without a condition, for a key that is never given other bytes. */
     void put(String key, long length, Supplier<InputStream> content) {
         String md5 = md5Of(key, content);

@@ -59,11 +59,6 @@ final class S3Store implements Store {
     }
 
     @Override
-    public void createOnce(String name, ByteBuffer content) {
-        bucket.putOnce(Names.checked(name), content.remaining(), () -> streamOf(content));
-    }
-
-    @Override
     public Upload upload(String name) {
         return SpilledUpload.inTemporaryFolder(this, name);
     }

@@ -85,7 +85,7 @@ final class MockAmazon implements AutoCloseable {
                 Store store = new S3StoreProvider().open("s3://bucket");
                 store.create("small", ByteBuffer.allocate(1));
                 store.create("large", ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1));
-                store.createOnce("once", ByteBuffer.allocate(1));
+                store.put("slot", ByteBuffer.allocate(1));
                 store.putFile("file", Path.of(System.getProperty("jdk.net.hosts.file")));
                 System.out.println("written");
             } catch (LedgerlineException failure) {

@@ -66,13 +66,6 @@ class S3FaultTest {
     }
 
     @Test
-    void aCreateThatMustNotLandLateFailsIfItsFirstAttemptIsUnanswered() {
-        relay.script(LOSE_REQUEST);
-
-        assertThatThrownBy(() -> store.createOnce("marker", text("x"))).isInstanceOf(StoreException.class);
-    }
-
-    @Test
     void aCreateThatMeetsAnothersWriteHasLostEvenIfTheBytesAreEqual() {
         bucket.direct.create("slot", text("same"));
         relay.script(LOSE_REQUEST);

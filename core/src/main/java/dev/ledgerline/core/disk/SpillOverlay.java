@@ -34,11 +34,6 @@ public final class SpillOverlay extends ForwardingStore {
     }
 
     @Override
-    public void createOnce(String name, ByteBuffer content) {
-        spill.createOnce(name, content);
-    }
-
-    @Override
     public Upload upload(String name) {
         return spill.upload(name);
     }

@@ -1,13 +1,16 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.TermMarkers;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ public final class Log {
     private final Terms terms;
     private final Strays strays;
     private final Floors floors;
-    private final Markers markers;
+    private final TermMarkers markers;
     private final LossNotices notices;
     private final Milestones milestones;
     private final Silence silence;
@@ -40,7 +43,7 @@ public final class Log {
         this.floors = new Floors(store, strays);
         this.notices = new LossNotices(store);
         this.milestones = new Milestones(binding);
-        this.markers = new Markers(store, silence);
+        this.markers = new TermMarkers(store);
         this.objects = new SlotObjects(storage, terms, strays, silence);
         this.listing = new SlotListing(this, store, terms, objects, silence);
     }
@@ -94,7 +97,24 @@ public final class Log {
         return binding;
     }
 
-    public Markers markers() {
+    /** One small request. */
+    public boolean hasMarker(long term) {
+        return silence.watch(() -> markers.hasMarker(term));
+    }
+
+    /** Whether the term has its marker and no end record. Two small requests, side by side. */
+    public boolean isUnended(long term) {
+        if (!store.isRemote()) {
+            return hasMarker(term) && !markers.hasEnded(term);
+        }
+        boolean[] holds = new boolean[2];
+        SideBySide.run(
+                storage.platform(),
+                List.of(() -> holds[0] = hasMarker(term), () -> holds[1] = !markers.hasEnded(term)));
+        return holds[0] && holds[1];
+    }
+
+    public TermMarkers markers() {
         return markers;
     }
 

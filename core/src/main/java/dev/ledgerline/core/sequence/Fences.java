@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /**
  * Ends terms. A term's slots have names of their own, so its sequencer can always store more. Which of them are in the
- * log is settled by the next term's fence, whose writer reads the log only once the term's marker is gone. Thread-safe.
+ * log is settled by the next term's fence, whose writer reads the log only once the term has its end record. Thread-safe.
  */
 final class Fences {
     /** Whoever has deleted a marker has long written its fence by then. */
@@ -35,7 +35,7 @@ final class Fences {
         this.look = look;
     }
 
-    /** Returns false if a rival came first. {@code end} must have been read after the marker of its term was gone. */
+    /** Returns false if a rival came first. {@code end} must have been read after its term had its end record. */
     boolean write(TableState end, Entry.Fence fence) {
         return create(end, fence, List.of(fence));
     }
@@ -69,6 +69,9 @@ final class Fences {
     }
 
     private void end(long ordinal, TableState found) {
+        Slot.Stamp last = found.stamp();
+        // A marker that is merely absent may come back.
+        Long unended = last == null || log.markers().hasEnded(last.term()) ? null : last.term();
         TableState end = look.get();
         if (end.termOrdinal() <= ordinal) {
             // A fence must not hide a loss.
@@ -77,7 +80,11 @@ final class Fences {
             if (end.slot() < 0 || end.termOrdinal() < ordinal) {
                 throw CorruptException.missing(SlotName.ofFence(ordinal).objectName());
             }
-            writeVacant(end, ordinal + 1);
+            if (unended == null) {
+                writeVacant(end, ordinal + 1);
+            } else {
+                log.markers().end(unended);
+            }
         }
     }
 

@@ -80,21 +80,25 @@ final class HighWatermark {
         }
         // In formats 1 and 2, a slot that exists is in the log.
         Slot.Stamp stamp = found.stamp();
-        if (stamp != null && (!log.markers().exists(stamp.term()) || log.terms().newest() > found.termOrdinal())) {
+        if (stamp != null && (!log.isUnended(stamp.term()) || log.terms().newest() > found.termOrdinal())) {
             return awaitVerdict(found);
         } else if (stamp != null && found.successor() != null) {
-            return revoke(() -> log.markers().delete(stamp.term()));
+            return end(stamp.term());
         }
-        return awaitConfirmation(found) || revoke(() -> marker.revoke(found.sequencer()));
+        Entry.Fence term = found.sequencer();
+        if (term != null && !awaitConfirmation(found, term)) {
+            end(term.term());
+            marker.noteGone(term);
+        }
+        return true;
     }
 
     /**
      * Whether no read that takes the sequencer's word can fall behind {@code found}. A sequencer that answers is waited for,
      * since it stops doing so once a slot has been in flight for {@link Sequencer#WORD_LASTS}.
      */
-    private boolean awaitConfirmation(TableState found) {
-        Entry.Fence term = found.sequencer();
-        if (term == null || !marker.isInForce(term) || leadership.leads(found)) {
+    private boolean awaitConfirmation(TableState found, Entry.Fence term) {
+        if (!term.marked() || leadership.leads(found)) {
             return true;
         }
         List<Long> later = List.of();
@@ -106,7 +110,9 @@ final class HighWatermark {
             }
             unanswered = word < 0 ? unanswered + 1 : 0;
             List<Long> listed = log.listing().list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
-            if (isConfirmedBy(listed, found) || hasMilestone(found) || !marker.exists(term)) {
+            if (isConfirmedBy(listed, found)
+                    || hasMilestone(found)
+                    || log.markers().hasEnded(term.term())) {
                 return true;
             } else if (!listed.equals(later)) {
                 later = listed;
@@ -150,11 +156,16 @@ final class HighWatermark {
         }
     }
 
-    private boolean revoke(Runnable deletion) {
+    /** A store that takes no end record, such as a full one, is still read. */
+    private boolean end(long term) {
         try {
-            deletion.run();
-        } catch (StoreException e) {
-            requireDeniedToCommand(e);
+            log.markers().end(term);
+        } catch (StoreException unrecorded) {
+            try {
+                log.markers().delete(term);
+            } catch (StoreException e) {
+                requireDeniedToCommand(e);
+            }
             // By then the sequencer has confirmed the slot, or gives no word.
             platform.sleep(Sequencer.WORD_LASTS.plus(MARGIN));
         }

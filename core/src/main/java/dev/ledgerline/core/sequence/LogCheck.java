@@ -201,7 +201,7 @@ final class LogCheck {
             }
         });
         // Whoever finds no marker looks for notices, and a takeover does so once it has made its own.
-        tryTo("delete the markers", log.markers()::deleteAll);
+        tryTo("end the terms", log.markers()::endAll);
         return loss;
     }
 

@@ -2,23 +2,27 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches the marker of a table's current term. While that exists, nobody has acknowledged or served a slot that the
- * term's sequencer does not know of. Thread-safe.
+ * Watches the marker of a table's current term. While that exists and the term has no end record, nobody has
+ * acknowledged or served a slot that the term's sequencer does not know of. Thread-safe.
  */
 final class Marker {
     private final Log log;
     private final SharedChecks<Entry.Fence> checks;
     private final SharedChecks<Entry.Fence>.Check existence;
+    private final SharedChecks<Entry.Fence>.Check noEnd;
 
     private volatile Entry.@Nullable Fence gone;
 
     Marker(Log log, SharedChecks<Entry.Fence> checks) {
         this.log = log;
         this.checks = checks;
-        this.existence = checks.newCheck(this::exists);
+        this.existence = checks.newCheck(term -> lasts(term, log::hasMarker));
+        this.noEnd =
+                checks.newCheck(term -> lasts(term, number -> !log.markers().hasEnded(number)));
     }
 
     /** Whether reads may take the word of the term's sequencer without a probe, for all that this process knows. */
@@ -31,9 +35,13 @@ final class Marker {
         return term.equals(gone);
     }
 
-    /** Asks the store, unless the marker is known to be gone. */
+    /** Asks the store, unless the marker is known to be gone. One that has come back after its term's end does not count. */
     boolean exists(Entry.Fence term) {
-        if (!isGone(term) && log.markers().exists(term.term())) {
+        return lasts(term, log::isUnended);
+    }
+
+    private boolean lasts(Entry.Fence term, LongPredicate question) {
+        if (!isGone(term) && question.test(term.term())) {
             return true;
         }
         gone = term;
@@ -51,14 +59,16 @@ final class Marker {
 
     /** Like {@link #exists}, by a read that others share. */
     SharedChecks<Entry.Fence>.Proof beginProof(Entry.Fence term, SharedChecks.Haste haste) {
-        return checks.newProof(term, haste).require(existence);
+        return checks.newProof(term, haste).require(existence).require(noEnd);
     }
 
-    /** Deletes the term's marker, so that no later read takes its sequencer's word. */
-    void revoke(Entry.@Nullable Fence term) {
-        if (term != null) {
-            log.markers().delete(term.term());
-            gone = term;
-        }
+    /** Ends the term, so that no later read takes its sequencer's word. */
+    void revoke(Entry.Fence term) {
+        log.markers().end(term.term());
+        noteGone(term);
+    }
+
+    void noteGone(Entry.Fence term) {
+        gone = term;
     }
 }

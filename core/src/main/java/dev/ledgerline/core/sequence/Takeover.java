@@ -257,18 +257,18 @@ public final class Takeover {
         }
     }
 
-    /** Deletes the marker of the term of {@code seen}, and returns where that then ends. Null if it is not to be followed. */
+    /** Ends the term of {@code seen}, and returns its last state. Null if it is not to be followed. */
     private @Nullable TableState end(TableState seen, long ownTerm) {
         Entry.Fence predecessor = seen.sequencer();
         Slot.Stamp last = seen.stamp();
         if (predecessor != null && predecessor.isStray()) {
             // The term that it ended still has its marker.
-            log.markers().deleteAllBut(ownTerm);
+            log.markers().endAllBut(ownTerm);
         } else if (predecessor != null) {
             head.marker().revoke(predecessor);
             leadership.end(predecessor.term());
         } else if (last != null) {
-            log.markers().delete(last.term());
+            log.markers().end(last.term());
         }
         TableState end = head.look();
         // Earlier formats shared their slots' names, and stop at the first that they cannot read.

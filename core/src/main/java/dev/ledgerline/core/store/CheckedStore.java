@@ -38,12 +38,6 @@ public final class CheckedStore extends ForwardingStore {
     }
 
     @Override
-    public void createOnce(String name, ByteBuffer content) {
-        check.require();
-        inner.createOnce(name, content);
-    }
-
-    @Override
     public Upload upload(String name) {
         check.require();
         return inner.upload(name);

@@ -29,11 +29,6 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public void createOnce(String name, ByteBuffer content) {
-        parent.createOnce(prefix + name, content);
-    }
-
-    @Override
     public Upload upload(String name) {
         return parent.upload(prefix + name);
     }

@@ -25,11 +25,6 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
-    public void createOnce(String name, ByteBuffer content) {
-        inner.createOnce(name, content);
-    }
-
-    @Override
     public Upload upload(String name) {
         return inner.upload(name);
     }

@@ -53,11 +53,6 @@ public final class ScheduledStore extends ForwardingStore {
         });
     }
 
-    @Override
-    public void createOnce(String name, ByteBuffer content) {
-        once(name, content.remaining(), () -> inner.createOnce(name, content));
-    }
-
     /** A refused copy may have met its twin. */
     private boolean holds(String name, byte[] bytes) {
         byte[] stored = inner.read(name);

@@ -35,16 +35,6 @@ public interface Store {
     boolean create(String name, ByteBuffer... content);
 
     /**
-     * Creates an object whose name nobody else uses, and fails if that takes more than one request. So once this has
-     * returned, no late copy can bring the object back after its deletion.
-     */
-    default void createOnce(String name, ByteBuffer content) {
-        if (!create(name, content)) {
-            throw StoreException.taken(name);
-        }
-    }
-
-    /**
      * Stores an object whose name is never given other bytes: atomically, and durably on return. It may be repeated, and a
      * copy may land later, so the buffer must never change. On S3 it has no condition, for which MinIO would lock the name.
      */

@@ -120,7 +120,7 @@ final class DurableLog {
         return true;
     }
 
-    /** A slot is in the log if it is durable while its term has a marker, or if the next fence lies behind it. */
+    /** A slot is in the log if it is durable while its term has no end record, or if the next fence lies behind it. */
     private Slot nextInLog() {
         Slot slot = durable(nextSlotName);
         if (!isOfFormat3) {
@@ -128,7 +128,7 @@ final class DurableLog {
         }
         Slot fence = durable(folder + SlotName.ofFence(ordinal + 1).objectName());
         if (fence == null) {
-            return world.store.objects().size(termsMarker) >= 0 ? slot : null;
+            return isUnended(termsMarker) ? slot : null;
         }
         assertThat(fence.number()).as("the slot of a fence").isGreaterThanOrEqualTo(nextSlot);
         if (fence.number() > nextSlot) {
@@ -157,8 +157,12 @@ final class DurableLog {
         return world.store.isDurable(slot) ? Envelope.SLOT.read(world.store.objects(), slot, Slot.class) : null;
     }
 
-    /** Whether the store still holds the marker of the last slot's term. */
+    /** Whether reads may still take the word of the last slot's term. */
     boolean isMarked() {
-        return markerName != null && world.store.objects().size(markerName) >= 0;
+        return markerName != null && isUnended(markerName);
+    }
+
+    private boolean isUnended(String marker) {
+        return world.store.objects().size(marker.replace("/terms/", "/ended/")) < 0;
     }
 }

@@ -82,6 +82,10 @@ final class Faults {
         whileSlotIsHeldUp = action;
     }
 
+    boolean areRaging() {
+        return active;
+    }
+
     boolean strikes() {
         return active && random.nextInt(1000) < world.scenario.stepFaultsPerMille();
     }

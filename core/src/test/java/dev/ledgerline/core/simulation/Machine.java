@@ -25,6 +25,7 @@ final class Machine implements Platform {
         this.store = world.store.newProcess();
         resetClock();
         this.resources = world.resources(this, address);
+        store.doubleWrites(world.copies::isDoubled);
         store.onEveryStep(step -> {
             world.truth.damage.see(step);
             world.takeStep(this, step);

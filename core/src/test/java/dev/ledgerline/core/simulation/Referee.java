@@ -76,7 +76,7 @@ final class Referee {
         }
     }
 
-    private static String dataFileDeletedBy(StoreStep step) {
+    static String dataFileDeletedBy(StoreStep step) {
         return step.kind() == Kind.DELETE
                         && step.name().startsWith(TableFixture.NAME + "/")
                         && !step.name().startsWith(TableFixture.NAME + "/" + Placement.METADATA + "/")

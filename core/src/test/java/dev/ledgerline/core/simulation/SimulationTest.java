@@ -37,6 +37,12 @@ class SimulationTest {
                     .as("what the seeds must have reached")
                     .containsKeys("Repaired", "CleanupAnnounced", "Resigned", "MergeAbandoned", "OUTCOME_UNKNOWN")
                     .containsKeys("VERSION_EXPIRED", "merge committed", "task leased", "data file deleted")
+                    .containsKeys(
+                            "marker came back",
+                            "slot came back",
+                            "run came back",
+                            "root came back",
+                            "delete landed twice")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
                     .containsKeys("range lent", "range lent amid disagreement")

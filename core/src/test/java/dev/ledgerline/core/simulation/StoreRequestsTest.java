@@ -28,7 +28,7 @@ class StoreRequestsTest {
     private record Cost(long requests, long listings, long roundTrips) {}
 
     @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
-    @CsvSource({"true,0,7,2", "true,5,6,2", "false,0,7,7", "false,5,7,7"})
+    @CsvSource({"true,0,9,2", "true,5,7,2", "false,0,8,8", "false,5,8,8"})
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));
@@ -36,12 +36,12 @@ class StoreRequestsTest {
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
     @CsvSource({
-        "sequencer,true,0,8,1",
-        "follower,true,0,8,1",
-        "follower,true,5,4,1",
-        "sequencer,false,0,4,4",
-        "follower,false,0,5,5",
-        "follower,false,5,5,5"
+        "sequencer,true,0,10,1",
+        "follower,true,0,10,1",
+        "follower,true,5,5,1",
+        "sequencer,false,0,5,5",
+        "follower,false,0,6,6",
+        "follower,false,5,6,6"
     })
     void aRead(String address, boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt(address, remote, pauseSeconds, StoreRequestsTest::read))

@@ -30,6 +30,7 @@ final class World implements AutoCloseable {
     final Generations generations;
     final Referee referee;
     final Faults faults;
+    final SecondCopies copies;
 
     private final Map<String, LocalDisk> disks = new HashMap<>();
     private long leaptNanos;
@@ -43,6 +44,7 @@ final class World implements AutoCloseable {
         this.generations = new Generations(this);
         this.referee = new Referee(this);
         this.faults = new Faults(this);
+        this.copies = new SecondCopies(this, seed);
         store.setClock(this::trueMillis);
     }
 
@@ -63,6 +65,7 @@ final class World implements AutoCloseable {
 
     void takeStep(Machine machine, StoreStep step) {
         scheduler.await(faults.latency(step), step);
+        copies.landSome();
         faults.strike(machine, step);
         referee.before(step);
     }

@@ -37,6 +37,7 @@ public final class FaultyStore implements Store {
         final MemoryStore objects;
         final Set<String> unsynced = new HashSet<>();
         final List<Runnable> lateWrites = new ArrayList<>();
+        final List<Copy> copies = new ArrayList<>();
         final Map<String, OptionalLong> dates = new HashMap<>();
         volatile int powerCuts;
         volatile boolean keepsVersions;
@@ -56,9 +57,13 @@ public final class FaultyStore implements Store {
         private static final long serialVersionUID = 1;
     }
 
+    /** The second copy of a request that has been answered. */
+    public record Copy(StoreStep request, Runnable landing) {}
+
     private final Disk disk;
     private final int powerCutsAtStart;
     private final List<Consumer<StoreStep>> hooks = new CopyOnWriteArrayList<>();
+    private volatile Predicate<StoreStep> isDoubled = step -> false;
     private volatile boolean crashed;
     private volatile boolean remote;
     private volatile boolean showsOnlyDurable;
@@ -138,6 +143,38 @@ public final class FaultyStore implements Store {
         }
     }
 
+    /** Each matching {@code CREATE} or {@code DELETE} is answered as usual, and lands again at {@link #landCopies}. */
+    public void doubleWrites(Predicate<StoreStep> matches) {
+        isDoubled = matches;
+    }
+
+    /** Second copies land, in order. They outlive their process. */
+    public void landCopies() {
+        takeCopies().forEach(copy -> copy.landing().run());
+    }
+
+    /** The second copies that are on their way. The caller lands them. */
+    public List<Copy> takeCopies() {
+        synchronized (disk) {
+            List<Copy> copies = List.copyOf(disk.copies);
+            disk.copies.clear();
+            return copies;
+        }
+    }
+
+    private void copyIfDoubled(Kind kind, String name, Runnable effect) {
+        StoreStep request = new StoreStep(kind, name);
+        if (isDoubled.test(request)) {
+            synchronized (disk) {
+                disk.copies.add(new Copy(request, () -> {
+                    synchronized (disk) {
+                        effect.run();
+                    }
+                }));
+            }
+        }
+    }
+
     /** Holds the thread that takes the next matching step. */
     public Pause pauseAt(Predicate<StoreStep> matches) {
         Pause pause = new Pause();
@@ -197,6 +234,7 @@ public final class FaultyStore implements Store {
     /** Removes every fault and hook. A dead process stays dead. */
     public void heal() {
         hooks.clear();
+        isDoubled = step -> false;
     }
 
     @Override
@@ -214,6 +252,7 @@ public final class FaultyStore implements Store {
             }
             throw new StoreException("The store timed out, as the test asked.");
         }
+        copyIfDoubled(Kind.CREATE, name, () -> disk.objects.create(name, bytes));
         if (won && !step(Kind.SYNC, name, () -> sync(name))) {
             throw new StoreException("The object was lost before it was synced.");
         }
@@ -309,6 +348,7 @@ public final class FaultyStore implements Store {
     private boolean tryDelete(String name, Predicate<String> isMeant) {
         try {
             step(Kind.DELETE, name, () -> remove(name, isMeant));
+            copyIfDoubled(Kind.DELETE, name, () -> remove(name, isMeant));
             return true;
         } catch (LateWrite late) {
             synchronized (disk) {

@@ -78,21 +78,6 @@ class HedgedCreateTest {
         assertThatThrownBy(() -> create(1)).isInstanceOf(StoreException.class);
     }
 
-    @Test
-    void aCreateThatMustNotBeRepeatedHasNoTwin() {
-        try (Pause first = faulty.pauseAt(Kind.CREATE.of("marker"))) {
-            CompletableFuture<Void> created = CompletableFuture.runAsync(
-                    () -> IoClass.LOG.run(() -> store.createOnce("marker", ByteBuffer.allocate(1))));
-            first.awaitReached();
-            // By the time that a later create has been hedged, this one would have been too.
-            theTwinOfAStalledCreateWins();
-
-            assertThat(faulty.isDurable("marker")).isFalse();
-            first.resume();
-            created.join();
-        }
-    }
-
     @ParameterizedTest
     @EnumSource(names = {"CREATE", "SYNC"})
     void aStalledUploadOfASmallFileIsOvertaken(Kind stalled, @TempDir Path folder) throws IOException {

@@ -41,7 +41,7 @@ class FeedRacesTest {
     }
 
     @Test
-    void aReadCostsItsFourChecksAndTheSequencerNothing() {
+    void aReadCostsItsFiveChecksAndTheSequencerNothing() {
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
@@ -301,6 +301,7 @@ class FeedRacesTest {
                 .map(StoreStep::name)
                 .satisfiesExactlyInAnyOrder(
                         marker -> assertThat(marker).contains("terms/"),
+                        end -> assertThat(end).contains("ended/"),
                         fence -> assertThat(fence).endsWith("/fence"),
                         record -> assertThat(record).startsWith("_catalog/"),
                         slot -> assertThat(slot).contains("log/").doesNotEndWith("/fence"));

@@ -273,7 +273,7 @@ class PipelineRacesTest {
     @Test
     void aSuccessorCatchesUpWithASequencerThatGoesOnUntilItsMarkerIsDeleted() {
         Cluster.Node successor = cluster.startRemote("successor");
-        successor.pauseAt(Kind.DELETE.of("terms/"), () -> {
+        successor.pauseAt(Kind.CREATE.of("ended/"), () -> {
             for (int i = 0; i < Log.MAX_IN_FLIGHT + 3; i++) {
                 sequencer.commit(Edit.add("won-" + i, 1));
             }

@@ -64,7 +64,7 @@ class TakeoverRacesTest {
                         .log()
                         .log()
                         .markers()
-                        .exists(start.sequencer().term()))
+                        .hasMarker(start.sequencer().term()))
                 .isFalse());
         succeed();
 
@@ -75,7 +75,7 @@ class TakeoverRacesTest {
     @ParameterizedTest(name = "{0} won, {1} void")
     @CsvSource({"0, 1", "0, 7", "3, 0", "3, 2", "6, 7"})
     void versionsAreFoundByNumberAndByTimeBesideSlotsThatCameTooLate(int won, int voids) {
-        successor.pauseAt(Kind.DELETE.of("terms/"), () -> {
+        successor.pauseAt(Kind.CREATE.of("ended/"), () -> {
             for (int i = 0; i < won; i++) {
                 commitLater(sequencer);
             }

@@ -1,0 +1,89 @@
+package dev.ledgerline.core.catalog;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
+
+/**
+ * The objects that show which terms of a log nobody has set out to end. A term has a marker until then, and an end record
+ * from then on. That is never deleted, since a second copy of the marker's write may bring the marker back. Thread-safe.
+ */
+public record TermMarkers(Store logFolder) {
+    private static final String ENDS = "ended/";
+    private static final Pattern MARKER = Pattern.compile(Placement.MARKERS + "[0-9a-f]{16}");
+    private static final int LISTED = 1000;
+
+    public void create(long term) {
+        put(markerOf(term), term);
+    }
+
+    public boolean hasMarker(long term) {
+        return exists(markerOf(term));
+    }
+
+    public boolean hasEnded(long term) {
+        boolean hasEnded = exists(endOf(term));
+        if (hasEnded) {
+            logFolder.makeDurable(endOf(term));
+        }
+        return hasEnded;
+    }
+
+    /** The record comes first, so that a listing of the markers has every term that lacks one. */
+    public void end(long term) {
+        put(endOf(term), term);
+        delete(term);
+    }
+
+    /** Ends nothing, since the marker may come back. */
+    public void delete(long term) {
+        IoClass.LOG.run(() -> logFolder.delete(List.of(markerOf(term))));
+    }
+
+    /** Ends what crashed takeovers have left. A term that is ended too soon costs only a new one. */
+    public void endAllBut(long term) {
+        endIf(other -> other != term);
+    }
+
+    public void endAll() {
+        endIf(term -> true);
+    }
+
+    private void endIf(LongPredicate isDoomed) {
+        logFolder.list(Placement.MARKERS, "", LISTED).stream()
+                .filter(MARKER.asMatchPredicate())
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.substring(Placement.MARKERS.length())))
+                .filter(isDoomed)
+                .forEach(this::end);
+    }
+
+    /** Without a condition, for which MinIO would lock a name that every successor needs. */
+    private void put(String name, long term) {
+        IoClass.LOG.run(() -> {
+            try {
+                logFolder.put(name, ByteBuffer.wrap(Envelope.MARKER.seal(term)));
+            } catch (CorruptException hasOtherBytes) {
+                // Its name says all.
+                logFolder.makeDurable(name);
+            }
+        });
+    }
+
+    private boolean exists(String name) {
+        return IoClass.LOG.call(() -> logFolder.read(name) != null);
+    }
+
+    private static String markerOf(long term) {
+        return Placement.MARKERS + HexFormat.of().toHexDigits(term);
+    }
+
+    private static String endOf(long term) {
+        return ENDS + HexFormat.of().toHexDigits(term);
+    }
+}
