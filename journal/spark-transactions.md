@@ -80,7 +80,7 @@ an earlier run, on Delta Lake 4.4.1 and Iceberg 1.12. "Lost" means that the othe
 
 | Program | Delta | Iceberg | 307fced9 | Default | `serializable` |
 | --- | --- | --- | --- | --- | --- |
-| a1 Copy to files; append; overwrite from them | lost | lost | lost | lost | lost |
+| a1 Copy to files; append; overwrite from them | lost | lost | lost | conflict | conflict |
 | a2 Checkpoint; append; overwrite from it | lost | lost | kept | kept | conflict |
 | a3 Checkpoint; append; `NOT MATCHED BY SOURCE` | lost | lost | kept | conflict | conflict |
 | a4 Collect; append; `DELETE … NOT IN` | lost | lost | lost | conflict | conflict |
@@ -100,7 +100,7 @@ an earlier run, on Delta Lake 4.4.1 and Iceberg 1.12. "Lost" means that the othe
 | c1 Lazy frame; append; overwrite | kept | kept | kept | kept | kept |
 | c2 Cached frame; append; overwrite | lost | kept | kept | kept | kept |
 
-a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b1 and b4 the append counts as coming afterwards, which would also leave 9 twice.
+a1 was [lost at first](bugs/spark-staged-rows-lost-an-append.md). In b1 and b4 the append counts as coming afterwards, which would also leave 9 twice.
 
 ## The old tests
 
@@ -108,7 +108,7 @@ a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b
 | --- | --- |
 | Those that expected `conflict`, in `AbsenceTest`, `OneVersionTest`, `BatchUpsertsTest` and `UntracedRowsTest` | Hold. One `MERGE` needed `DISTINCT`, since it now runs before it is judged |
 | Those that ran on the checkpoint's version | Expect `conflict`, and that nothing is committed |
-| Those that matched an appended row from a checkpoint, and the twins of `TwinJobsTest` but the first | Expect `conflict`, and then the old result with `readVersion = none` |
+| Those that matched an appended row from a checkpoint, and the twins of `TwinJobsTest` | Expect `conflict`, and then the old result with `readVersion = none` |
 | The expected failures | Pass, in `StaleRowsTest`, `RoundaboutAbsenceTest` and `AppendedMatchesTest`. The copy in files states its version, and the upsert of the rows between two versions says `none` |
 | An append after `explain()` and another's merge | Replaced: a read guards the next append only, and not against appends or deletes |
 | A loop of overwrites beside an appender, and a job that claims rows | The first retries, in `KeptListsTest`, and the second reads again |
@@ -131,7 +131,7 @@ a1 is two transactions, and gets `conflict` if it states its `readVersion`. In b
    `UPDATE` or `DELETE` that would rewrite them, but no plain upsert. They stop an `INSERT` of rows that may be there because the target lacked
    them, as after an outer or anti join, unless those are the batch of its `foreachBatch`.
 5. A frame that the program made after it collected rows of the target may rest on that read, and so may a `NOT IN (…)` list on a collected
-   column. Its statement is refused if it could undo or double a later write. Other literals, files and other tables are plain values.
+   column. Its statement is refused if it could undo or double a later write. Other literals are plain values. Files and other tables [may be copies](bugs/spark-staged-rows-lost-an-append.md).
 
 `readVersion` takes the place of 4 and 5, and its value `none` says that the statement's rows are plain values. A plain upsert is a `MERGE`
 with `INSERT`, without `DELETE` or `BY SOURCE`, whose source holds one version of the target. Time travel is no read of the target.

@@ -29,9 +29,6 @@ rows would be doubled.
 The stream fails instead of going on, since its new batch usually holds rows that the table has as well as rows that it lacks. A restore sets the epochs back with their
 fingerprints, after which the same checkpoint goes on and every row arrives once.
 
-## What remains
-
-An epoch that an earlier release committed has no fingerprint, and a batch of that same number is skipped as before, so that a replay across the upgrade lands once.
-A set-back by exactly one batch goes unnoticed until the query has committed once with this release.
+An epoch that an earlier release committed has no fingerprint, which [has its own rule](bugs/spark-set-back-across-an-upgrade.md).
 
 **Tests** `StreamSetBackTest`, which failed before the connector sent fingerprints; `ConnectorTest` for the true replay; `RoutesTest`.

@@ -45,6 +45,9 @@ public record CommitOptions(
         @Nullable List<String> mergeKey,
         Sender sender) {
 
+    /** The fingerprint of an epoch that was committed without one. */
+    public static final String NO_FINGERPRINT = "none";
+
     public static final CommitOptions NONE = new CommitOptions(
             null,
             null,

@@ -236,9 +236,8 @@ class RoutesTest {
         String table = served.create("fingerprints");
         String epoch = "POST " + table + "/commits?app=scanner&epoch=";
         served.send(epoch + 1, adds(0, 1)).expect(200);
-        assertThat(served.send(epoch + "1&fingerprint=a", adds(1, 2)).body())
-                .as("the last batch has none to compare")
-                .contains("skipped");
+        served.send(epoch + "1&fingerprint=a", adds(1, 2)).expect(409);
+        assertThat(served.send(epoch + "1&fingerprint=none", adds(1, 2)).body()).contains("skipped");
         served.send(epoch + "2&fingerprint=b", adds(1, 2)).expect(200);
         served.send("POST " + table + "/checkpoints", "").expect(200);
 

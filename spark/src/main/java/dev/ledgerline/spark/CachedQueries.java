@@ -11,6 +11,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.CacheManager;
 import org.apache.spark.sql.execution.CachedData;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import scala.collection.Seq;
 
 /** Finds the query whose rows a cache's RDD holds. Its lineage leaves out what was broadcast. */
@@ -27,6 +28,13 @@ final class CachedQueries {
                 .filter(entry -> isHeldBy(entry, rdd))
                 .map(CachedData::plan)
                 .findFirst();
+    }
+
+    /** Whether the whole table is cached as this very object, which Spark then uses in place of the newest version. */
+    static boolean pins(LedgerlineTable table) {
+        return entries(SparkSession.active().sharedState().cacheManager()).stream()
+                .anyMatch(entry -> Trees.withoutAliases(entry.plan()) instanceof DataSourceV2Relation cached
+                        && table.isItself(cached.table()));
     }
 
     private static List<CachedData> entries(CacheManager manager) {

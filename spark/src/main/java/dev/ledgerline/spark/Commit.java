@@ -25,12 +25,14 @@ import org.slf4j.LoggerFactory;
  * Makes one version of the runs that executors wrote. Runs on the driver.
  *
  * @param folder the one in which the tasks began to write, or null if there were none
+ * @param batch null unless a stream commits
  */
 record Commit(
         TableRef table,
         Effect effect,
         List<Handle> written,
-        @Nullable WrittenFolder folder) {
+        @Nullable WrittenFolder folder,
+        @Nullable MicroBatch batch) {
     private static final Logger LOG = LoggerFactory.getLogger(Commit.class);
 
     /** Well within what a coordinator takes in one commit, and few enough for plans to stay quick until compaction. */
@@ -39,7 +41,7 @@ record Commit(
     private static final int FOLD_FAN_IN = 32;
 
     Commit(TableRef table, Effect effect, List<Handle> written) {
-        this(table, effect, written, null);
+        this(table, effect, written, null, null);
     }
 
     /** Returns false if there was nothing to commit. */
@@ -105,10 +107,10 @@ record Commit(
         Lock turn = memory.turnToCommit(effect.passesOwn());
         turn.lock();
         try {
-            CommitResult result = table.client()
-                    .commitForResult(
-                            folder == null ? actions : actions.checkedBy(() -> folder.requireHolds(newFiles())),
-                            effect.after(memory, table).stateIn(options));
+            Actions checked = folder == null ? actions : actions.checkedBy(() -> folder.requireHolds(newFiles()));
+            CommitOptions stated = effect.after(memory, table).stateIn(options);
+            CommitResult result =
+                    batch == null ? table.client().commitForResult(checked, stated) : batch.commit(checked, stated);
             // A stream runs beside the program, like another writer.
             if (options.app() == null) {
                 memory.committed(

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -11,12 +12,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the running statement for rows that the program may have collected from its target.
+ * Checks the running statement for rows that the program may have collected or copied from its target.
  *
  * <p>Nothing tells whether they were. Keeping what was written since would be wrong for new rows, and removing it for old
  * ones, so the statement is refused where the two differ.
  */
 final class EarlierRows {
+    private static final List<Source.Untraced> ANY_COLLECTED =
+            List.of(new Source.Untraced(Source.Way.DRIVER, Long.MAX_VALUE));
     private static final Set<String> ROUNDS = Set.of("overwrite", "merge");
 
     /** At the version whose files the statement replaces. */
@@ -40,10 +43,24 @@ final class EarlierRows {
         return new EarlierRows(table, List.of(), List.of());
     }
 
-    static EarlierRows behindFrames(TableRef table) {
+    /**
+     * The reads behind its frames, and behind the copies that it reads. Only other writers' commits count against a copy.
+     *
+     * @param takesUnlistedRows whether it removes or changes the rows that its source lacks. Stored rows of unknown origin
+     *     may then rest on any read, since another program can have written or moved them
+     */
+    static EarlierRows behindSources(TableRef table, boolean takesUnlistedRows) {
         List<Source.Untraced> rows = RunningStatement.untraced(table);
-        TableMemory memory = Provenance.memory(table);
-        return new EarlierRows(table, memory.behind(rows), memory.latestBehind(rows));
+        List<Source.Stored> places = RunningStatement.placesBesides(table);
+        TableMemory memory = places.isEmpty() ? Provenance.memory(table) : Provenance.memoryUpToNow(table);
+        List<TableMemory.Held> looks = new ArrayList<>(
+                takesUnlistedRows ? memory.copies().at(places) : memory.copies().latestAt(places));
+        if (looks.isEmpty() && takesUnlistedRows && !places.isEmpty()) {
+            looks.addAll(memory.copies().anywhere());
+            looks.addAll(memory.latestBehind(ANY_COLLECTED));
+        }
+        looks.addAll(memory.behind(rows));
+        return new EarlierRows(table, looks, memory.latestBehind(rows));
     }
 
     /**
@@ -55,9 +72,7 @@ final class EarlierRows {
         if (columns.isEmpty()) {
             return none(table);
         }
-        List<TableMemory.Held> looks = Provenance.memoryUpToNow(table)
-                .latestBehind(List.of(new Source.Untraced(Source.Way.DRIVER, Long.MAX_VALUE)))
-                .stream()
+        List<TableMemory.Held> looks = Provenance.memoryUpToNow(table).latestBehind(ANY_COLLECTED).stream()
                 .filter(held -> held.look().mayHaveGivenAnyOf(columns))
                 .toList();
         return new EarlierRows(table, looks, List.of());

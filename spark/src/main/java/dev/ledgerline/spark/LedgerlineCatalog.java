@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.TableClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
@@ -220,6 +221,13 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         var change = Definitions.changeOf(present.layout(), changes);
         if (!change.changesNothing()) {
             present.ref().client().alter(change);
+            if (RunningStatement.isAlter()) {
+                // Spark renews its caches after a write, but not after ALTER TABLE.
+                var session = RunningStatement.find().orElseThrow().sparkSession();
+                session.sharedState()
+                        .cacheManager()
+                        .recacheTableOrView(session, Trees.seq(List.of(name, table.name())), false);
+            }
         }
         return loadTable(table);
     }

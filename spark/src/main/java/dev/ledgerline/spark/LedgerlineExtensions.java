@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import java.util.AbstractMap;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -7,9 +8,12 @@ import java.util.WeakHashMap;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.catalyst.analysis.AnalysisContext;
 import org.apache.spark.sql.catalyst.analysis.Analyzer;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.internal.SessionState;
+import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
 /** Spark finds this by itself, if it has the connector's jar when the session starts. */
@@ -24,7 +28,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
 
     private static synchronized void extend(SparkSessionExtensions extensions) {
         if (EXTENDED.add(extensions)) {
-            extensions.injectHintResolutionRule(ChangeFeeds::new);
+            extensions.injectHintResolutionRule(StatedOptions::new);
             extensions.injectOptimizerRule(session -> new TargetCopies());
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
             extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());
@@ -53,11 +57,26 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
             FieldUtils.writeField(
                     analyzer,
                     "hintResolutionRules",
-                    analyzer.hintResolutionRules().concat(Trees.seq(List.of(new ChangeFeeds(session)))),
+                    analyzer.hintResolutionRules().concat(Trees.seq(List.of(new StatedOptions(session)))),
                     true);
             FieldUtils.writeField(state, "sqlParser", new EmptyNamespaceParser(state.sqlParser()), true);
+            FieldUtils.writeField(
+                    AnalysisContext.get(), "relationCache", CollectionConverters.asScala(new NoRelations()), true);
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
+        }
+    }
+
+    /** The statement under analysis is past {@link StatedOptions}. Its names keep their options if they share nothing. */
+    private static final class NoRelations extends AbstractMap<Object, Object> {
+        @Override
+        public Set<Entry<Object, Object>> entrySet() {
+            return Collections.emptySet();
+        }
+
+        @Override
+        public @Nullable Object put(Object name, Object relation) {
+            return null;
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ final class LedgerlineTable
     private final Layout layout;
     private final Layout layoutInPlans;
     private final TableDefinition definition;
+    private final Instant loadedAt = Instant.now();
     private final boolean isMoved;
     private final @Nullable String keys;
     private volatile @Nullable InsertOnlyMerge insertOnlyMerge;
@@ -115,6 +117,10 @@ final class LedgerlineTable
         return layoutInPlans;
     }
 
+    Instant loadedAt() {
+        return loadedAt;
+    }
+
     TableRef ref() {
         return ref;
     }
@@ -150,9 +156,13 @@ final class LedgerlineTable
         return ref.name();
     }
 
+    /**
+     * Spark lets a cache or an old frame stand for a table of the same id, and matches their columns by name. After a
+     * rename or a drop, a name may mean another column.
+     */
     @Override
     public String id() {
-        return ref.id();
+        return definition.revision() == 0 ? ref.id() : ref.id() + " after column change " + definition.revision();
     }
 
     /**
@@ -258,7 +268,10 @@ final class LedgerlineTable
     public void deleteWhere(Predicate[] predicates) {
         long held = Holds.take(this);
         LedgerlineTable target = held == ref.version() ? this : withFilesOf(held);
-        Effect effect = Transaction.on(target, CaseInsensitiveStringMap.empty()).remove(predicates);
-        new Commit(target.ref, effect, List.of()).apply(CommitOptions.NONE);
+        Transaction transaction = Transaction.on(target, CaseInsensitiveStringMap.empty());
+        Effect effect = transaction.remove(predicates);
+        if (!new Commit(target.ref, effect, List.of()).apply(CommitOptions.NONE)) {
+            transaction.requireStatedVersion(effect);
+        }
     }
 }

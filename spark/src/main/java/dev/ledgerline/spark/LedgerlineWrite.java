@@ -6,7 +6,6 @@ import dev.ledgerline.api.Position;
 import dev.ledgerline.core.vacuum.WrittenFolder;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.distributions.Distribution;
@@ -99,8 +98,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
     @Override
     public BatchWrite toBatch() {
         Holds.keepForStatement(table.ref());
-        Transaction transaction = Transaction.on(table, info.options());
-        return new Job(() -> effect.apply(transaction));
+        return new Job(Transaction.on(table, info.options()));
     }
 
     @Override
@@ -110,11 +108,12 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
                     "A stream can only append to a Ledgerline table. Use foreachBatch for anything else.");
         }
         Options.requireForStream(info.options());
-        return new Job(Effect::append);
+        return new Job(null);
     }
 
     private final class Job implements BatchWrite, StreamingWrite {
-        private final Supplier<Effect> effect;
+        /** Null for a stream. */
+        private final @Nullable Transaction transaction;
 
         /** Once a commit has been tried, only that commit knows whether its files may be deleted. */
         private volatile @Nullable Long triedEpoch;
@@ -122,8 +121,8 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         private volatile @Nullable WrittenFolder folder;
         private volatile @Nullable Position start;
 
-        Job(Supplier<Effect> effect) {
-            this.effect = effect;
+        Job(@Nullable Transaction transaction) {
+            this.transaction = transaction;
         }
 
         @Override
@@ -157,21 +156,23 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
         @Override
         public void commit(WriterCommitMessage[] results) {
-            Effect decided = effect.get();
+            Effect decided = effect.apply(Objects.requireNonNull(transaction));
             triedEpoch = 0L;
-            if (new Commit(table.ref(), decided, Handle.among(results), folder)
+            if (new Commit(table.ref(), decided, Handle.among(results), folder, null)
                     .apply(CommitOptions.NONE.withStoredAfter(start))) {
                 table.markWritten();
+            } else {
+                transaction.requireStatedVersion(decided);
             }
         }
 
         @Override
         public void commit(long epoch, WriterCommitMessage[] results) {
-            MicroBatch batch = MicroBatch.of(info.queryId(), epoch);
+            MicroBatch batch = MicroBatch.of(table, info.queryId(), epoch);
             triedEpoch = epoch;
-            if (!new Commit(table.ref(), effect.get(), Handle.among(results), folder)
+            if (!new Commit(table.ref(), Effect.append(), Handle.among(results), folder, batch)
                     .apply(batch.options().withStoredAfter(start))) {
-                batch.requireInOrder(table.ref());
+                batch.requireInOrder();
             }
         }
 

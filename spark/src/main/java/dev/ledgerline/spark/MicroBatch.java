@@ -2,10 +2,18 @@ package dev.ledgerline.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.TableClient;
+import dev.ledgerline.client.transport.Refusal;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.UUID;
 import org.apache.spark.sql.classic.SparkSession;
@@ -19,9 +27,10 @@ import scala.jdk.javaapi.CollectionConverters;
  * checkpoint that was set back gives the same number to other rows, under a new record.
  *
  * @param app stands for the query, which keeps its id in its checkpoint
+ * @param cutAt when Spark chose its rows, by the driver's clock
  */
-record MicroBatch(String app, long epoch, String fingerprint) {
-    static MicroBatch of(String queryId, long epoch) {
+record MicroBatch(LedgerlineTable table, String app, long epoch, Instant cutAt, String fingerprint) {
+    static MicroBatch of(LedgerlineTable table, String queryId, long epoch) {
         StreamExecution query =
                 SparkSession.active().sharedState().activeStreamingQueries().get(UUID.fromString(queryId));
         Option<OffsetSeq> recorded =
@@ -30,7 +39,11 @@ record MicroBatch(String app, long epoch, String fingerprint) {
             throw LedgerlineException.badRequest("The query's checkpoint has no offsets for batch " + epoch
                     + ", so its rows could not be appended exactly once. Use a trigger with micro-batches.");
         }
-        return new MicroBatch("spark-" + queryId, epoch, fingerprintOf(recorded.get()));
+        OffsetSeq batch = recorded.get();
+        Instant cutAt = batch.metadata().isEmpty()
+                ? Instant.now()
+                : Instant.ofEpochMilli(batch.metadata().get().batchTimestampMs());
+        return new MicroBatch(table, "spark-" + queryId, epoch, cutAt, fingerprintOf(batch));
     }
 
     /** The offsets of a source of files only count its batches, so the time at which this one was cut counts too. */
@@ -49,14 +62,45 @@ record MicroBatch(String app, long epoch, String fingerprint) {
         return CommitOptions.NONE.withEpoch(app, epoch).withFingerprint(fingerprint);
     }
 
+    /** An earlier release gave no fingerprints, so a replay of its last batch must go by the stand-in for one. */
+    CommitResult commit(Actions actions, CommitOptions options) {
+        TableClient client = table.ref().client();
+        try {
+            return client.commitForResult(actions, options);
+        } catch (Refusal refusal) {
+            if (refusal.code() != ErrorCode.CONFLICT || refusal.followsLostReply() || !isOlderThanItsEpoch(client)) {
+                throw refusal;
+            }
+            return client.commitForResult(actions, options.withFingerprint(CommitOptions.NO_FINGERPRINT));
+        }
+    }
+
+    /** A replay was cut before this run began, and before the table got its number. New rows were cut afterwards. */
+    private boolean isOlderThanItsEpoch(TableClient client) {
+        TableInfo newest = client.describe();
+        if (!Objects.equals(newest.epochs().get(app), epoch)
+                || !cutAt.isBefore(table.loadedAt())
+                || !cutAt.isBefore(newest.time())) {
+            return false;
+        }
+        try {
+            return client.describe(At.timestamp(cutAt)).epochs().getOrDefault(app, -1L) < epoch;
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.VERSION_EXPIRED || e.code() == ErrorCode.NOT_FOUND) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
     /**
      * For a batch without rows, which takes no version. If the table has its number already, the coordinator must still
      * judge it, or a query that was set back could pass the table's epoch unnoticed.
      */
-    void requireInOrder(TableRef table) {
-        Long last = table.client().describe().epochs().get(app);
+    void requireInOrder() {
+        Long last = table.ref().client().describe().epochs().get(app);
         if (last != null && last >= epoch) {
-            table.client().commit(Actions.of(List.of(), List.of()), options());
+            commit(Actions.of(List.of(), List.of()), options());
         }
     }
 }

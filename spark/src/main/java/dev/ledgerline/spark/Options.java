@@ -12,6 +12,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * repeat harmless, and a job that went on without them would lose or double rows.
  */
 final class Options {
+    private static final String CHANGE_FEED = "readChangeFeed";
     private static final List<String> OF_SCANS = List.of("filesPerTask");
     private static final List<String> OF_RANGES =
             List.of("startingVersion", "startingTimestamp", "endingVersion", "endingTimestamp");
@@ -40,6 +41,15 @@ final class Options {
                         + " readStream follows later ones.");
     }
 
+    static boolean askForChanges(CaseInsensitiveStringMap options) {
+        return Boolean.parseBoolean(options.get(CHANGE_FEED));
+    }
+
+    /** Spark hands none of a view's options to its tables, so only those pass that cannot change the rows. */
+    static void requireForView(CaseInsensitiveStringMap options, String view) {
+        require(options, Stream.of(OF_SCANS, OF_SCHEMAS), "view", "Name the table itself in place of " + view + ".");
+    }
+
     static void requireForStreamingRead(CaseInsensitiveStringMap options) {
         require(
                 options,
@@ -51,7 +61,7 @@ final class Options {
     static void requireForChanges(CaseInsensitiveStringMap options) {
         require(
                 options,
-                Stream.of(OF_RANGES, OF_SCHEMAS, List.of(ChangeFeeds.OPTION)),
+                Stream.of(OF_RANGES, OF_SCHEMAS, List.of(CHANGE_FEED)),
                 "change feed",
                 "It has " + String.join(", ", OF_RANGES) + ".");
     }
@@ -61,7 +71,7 @@ final class Options {
                 List.of("startingVersion", "startingTimestamp", "maxFilesPerTrigger", "maxBytesPerTrigger");
         require(
                 options,
-                Stream.of(names, OF_SCHEMAS, List.of(ChangeFeeds.OPTION)),
+                Stream.of(names, OF_SCHEMAS, List.of(CHANGE_FEED)),
                 "change feed",
                 "A stream of it has " + String.join(", ", names) + ".");
     }
@@ -103,7 +113,6 @@ final class Options {
     private static boolean statesTheDefault(Map.Entry<String, String> option) {
         return (option.getKey().equalsIgnoreCase("partitionOverwriteMode")
                         && "static".equalsIgnoreCase(option.getValue()))
-                || (option.getKey().equalsIgnoreCase(ChangeFeeds.OPTION)
-                        && "false".equalsIgnoreCase(option.getValue()));
+                || (option.getKey().equalsIgnoreCase(CHANGE_FEED) && "false".equalsIgnoreCase(option.getValue()));
     }
 }

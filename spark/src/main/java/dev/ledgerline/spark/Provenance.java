@@ -21,6 +21,8 @@ import java.util.regex.Pattern;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
 import org.apache.spark.rdd.CheckpointRDD;
+import org.apache.spark.rdd.HadoopRDD;
+import org.apache.spark.rdd.NewHadoopRDD;
 import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.SparkListener;
@@ -37,6 +39,7 @@ import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SQLExecutionRDD;
+import org.apache.spark.sql.execution.datasources.FileScanRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -75,7 +78,7 @@ final class Provenance extends SparkListener {
         }
     }
 
-    private final Map<String, TableMemory> memories = new ConcurrentHashMap<>();
+    private final Map<Source.Stored, TableMemory> memories = new ConcurrentHashMap<>();
     private final Map<Integer, Set<Source>> sourcesByRdd = new ConcurrentHashMap<>();
 
     private final CachedQueries caches = new CachedQueries();
@@ -121,7 +124,7 @@ final class Provenance extends SparkListener {
     }
 
     private TableMemory memoryOf(TableRef table) {
-        return memories.computeIfAbsent(table.identity(), unused -> new TableMemory());
+        return memories.computeIfAbsent(Places.of(table), unused -> new TableMemory());
     }
 
     private static synchronized Provenance of(SparkContext spark) {
@@ -184,6 +187,7 @@ final class Provenance extends SparkListener {
         Set<Source> sources = new HashSet<>();
         List<LeafNode> leaves = Trees.nodes(query, LeafNode.class);
         for (LeafNode leaf : leaves) {
+            sources.addAll(Places.readBy((LogicalPlan) leaf));
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
                 sources.add(table.ref());
             } else if (leaf instanceof LogicalRDD rows) {
@@ -224,8 +228,11 @@ final class Provenance extends SparkListener {
                     && task.inputPartitions().nonEmpty()
                     && task.inputPartitions().head() instanceof TaskInput input) {
                 sources.add(input.table());
+                sources.add(Places.of(input.table()));
             }
-            if (rdd instanceof ParallelCollectionRDD) {
+            if (rdd instanceof HadoopRDD || rdd instanceof NewHadoopRDD || rdd instanceof FileScanRDD) {
+                sources.add(Source.Stored.UNKNOWN);
+            } else if (rdd instanceof ParallelCollectionRDD) {
                 sources.add(new Source.Untraced(Source.Way.DRIVER, frameMadeAt));
             } else if (rdd instanceof SQLExecutionRDD query && !isNoted(query.sqlRDD())) {
                 sources.add(new Source.Untraced(Source.Way.RDD, rdd.id()));
@@ -244,7 +251,7 @@ final class Provenance extends SparkListener {
     }
 
     private boolean isNoted(RDD<?> rdd) {
-        return sourcesByRdd.containsKey(rdd.id());
+        return !sourcesByRdd.getOrDefault(rdd.id(), Set.of()).stream().allMatch(Source.Stored.class::isInstance);
     }
 
     @Override
@@ -314,6 +321,11 @@ final class Provenance extends SparkListener {
                 note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe().normalized()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
+            if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
+                for (LogicalPlan step : Trees.nodes(end.qe().normalized(), LogicalPlan.class)) {
+                    Places.writtenBy(step).ifPresent(destination -> noteCopies(end.qe(), sourcesOf(step), destination));
+                }
+            }
             if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
                 for (Source source : sourcesOf(end.qe().normalized())) {
@@ -321,6 +333,21 @@ final class Provenance extends SparkListener {
                         memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
                     }
                 }
+            }
+        }
+    }
+
+    private void noteCopies(QueryExecution write, Set<Source> sources, Places.Destination destination) {
+        List<Source.Stored> from = Source.Stored.among(sources);
+        memories.forEach((table, memory) -> {
+            if (!table.equals(destination.place())) {
+                memory.copies().passedOn(from, destination);
+            }
+        });
+        for (Source source : sources) {
+            if (source instanceof TableRef table && !Places.of(table).equals(destination.place())) {
+                Look look = Look.unannounced(Source.Way.DRIVER, table.version(), Scans.where(write, table), null);
+                memoryOf(table).copies().made(destination.place(), look);
             }
         }
     }

@@ -89,6 +89,11 @@ final class RunningStatement {
         return clause instanceof MergeRows.Keep keep && !(keep.context() instanceof MergeRows.Delete$);
     }
 
+    static boolean changesUnmatchedRows() {
+        return Trees.nodes(find().orElseThrow().normalized(), RowLevelWrite.class).stream()
+                .anyMatch(RunningStatement::changesUnmatchedRows);
+    }
+
     /** Whether it is a MERGE with WHEN NOT MATCHED BY SOURCE. */
     static boolean changesUnmatchedRows(RowLevelWrite write) {
         return Trees.nodes(write.query(), MergeRows.class).stream()
@@ -177,6 +182,13 @@ final class RunningStatement {
         QueryExecution statement = find().orElseThrow();
         return Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
                 .flatMap(query -> Provenance.of(query, table).stream());
+    }
+
+    /** The folders and tables that its rows come from, apart from {@code table}. */
+    static List<Source.Stored> placesBesides(TableRef table) {
+        return Source.Stored.among(sources(table).toList()).stream()
+                .filter(place -> !place.equals(Places.of(table)))
+                .toList();
     }
 
     /**

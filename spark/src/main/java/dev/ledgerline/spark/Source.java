@@ -1,7 +1,10 @@
 package dev.ledgerline.spark;
 
+import java.util.Collection;
+import java.util.List;
+
 /** Where some of a query's rows come from. */
-sealed interface Source permits TableRef, Source.Untraced, Source.Step {
+sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source.Step {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -18,6 +21,22 @@ sealed interface Source permits TableRef, Source.Untraced, Source.Step {
      *     up, so it tells what was read before
      */
     record Untraced(Way way, long madeAt) implements Source {}
+
+    /** Rows in a folder, a file or a table, which may be one of the {@link Copies} of another table. */
+    record Stored(String place) implements Source {
+        static final Stored UNKNOWN = new Stored("");
+
+        static List<Stored> among(Collection<Source> sources) {
+            return sources.stream()
+                    .filter(Stored.class::isInstance)
+                    .map(Stored.class::cast)
+                    .toList();
+        }
+
+        boolean holds(Stored other) {
+            return !equals(UNKNOWN) && (equals(other) || other.place.startsWith(place + "/"));
+        }
+    }
 
     /** What rows of a table have been through. After both, a row may be there because the table lacked it. */
     enum Step implements Source {

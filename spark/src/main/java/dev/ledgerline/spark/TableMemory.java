@@ -56,7 +56,7 @@ final class TableMemory {
         /** And up to this one, only by statements that took rows from the program. */
         volatile long knownToProgramUntil;
 
-        private Held(Look look) {
+        Held(Look look) {
             this.look = look;
             this.unchangedUntil = look.version();
             this.completeUntil = look.version();
@@ -82,6 +82,7 @@ final class TableMemory {
     }
 
     private final List<Held> looks = new ArrayList<>();
+    private final Copies copies = new Copies();
 
     /** The newest version that had been scanned, by the {@link Source.Untraced#madeAt} that was due then. */
     private final Map<Source.Way, NavigableMap<Long, Long>> scanned = new EnumMap<>(Source.Way.class);
@@ -107,6 +108,10 @@ final class TableMemory {
 
     private Map.@Nullable Entry<Long, Long> newestScanned(Source.Way way, long madeAt) {
         return scanned.getOrDefault(way, Collections.emptyNavigableMap()).floorEntry(madeAt);
+    }
+
+    Copies copies() {
+        return copies;
     }
 
     synchronized boolean isScanned() {
@@ -190,10 +195,12 @@ final class TableMemory {
     /** The program is being told that its looks are out of date, so they all end once it repeats one. */
     synchronized void refuse() {
         looks.forEach(held -> held.isRefused = true);
+        copies.refuse();
     }
 
     synchronized void forgetRefused() {
         looks.removeIf(held -> held.isRefused);
+        copies.forgetRefused();
     }
 
     /** Held from before a commit until it is noted. One that must know all of the application's own runs alone. */

@@ -24,7 +24,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read scan = RunningStatement.scanned(target).orElse(null);
         String keys = table.insertOnlyMerge().map(InsertOnlyMerge::finish).orElse(null);
-        EarlierRows earlier = earlierRows(target);
+        EarlierRows earlier = earlierRows(target, false);
         Read read =
                 read().map(all -> earlier.mayExist() ? all : all.byKeys(keys)).orElse(null);
         if (scan != null) {
@@ -39,14 +39,16 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
             earlier.requireNoMerges();
         }
         Effect append = checked(Effect.append(), read);
-        if (!isolation.followsEarlierReads() || read == null || (scan != null && scan.oldest() <= read.oldest())) {
+        Read fresh = RunningStatement.scanned(target, source -> !CachedQueries.pins(source))
+                .orElse(null);
+        if (!isolation.followsEarlierReads() || read == null || (fresh != null && fresh.oldest() <= read.oldest())) {
             return append;
         }
         long oldest = read.oldest();
         boolean isOfItsBatch = RunningStatement.readByItsBatch(target)
                 .filter(batch -> batch.newest() <= oldest)
                 .isPresent();
-        return append.of(new KeptRows(scan, RunningStatement.mayRestOnAbsence(target), isOfItsBatch));
+        return append.of(new KeptRows(fresh, RunningStatement.mayRestOnAbsence(target), isOfItsBatch));
     }
 
     /**
@@ -64,7 +66,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         }
         TableRef version = read == null ? table.ref() : table.ref().at(read.newest());
         FileSelection files = filesOf(version, predicates);
-        EarlierRows earlier = earlierRows(version);
+        EarlierRows earlier = earlierRows(version, !isOfAllFiles(read));
         if (read != null) {
             earlier.requireUnchanged();
         }
@@ -91,7 +93,8 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect rewrite(String operation, @Nullable FileSelection files) {
         TableRef target = table.ref();
         Read read = read().orElse(null);
-        EarlierRows earlier = earlierRows(target).requireUnchanged();
+        EarlierRows earlier = earlierRows(target, !isOfAllFiles(read) && RunningStatement.changesUnmatchedRows())
+                .requireUnchanged();
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
         if (!goesByKeys || !operation.equals("delete")) {
             earlier.requireUnrevised(
@@ -123,7 +126,8 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect mark(String operation, @Nullable FileSelection files) {
         boolean readsOtherRows = read().isPresent()
                 || isolation.readVersion() != null
-                || earlierRows(table.ref()).mayExist()
+                || earlierRows(table.ref(), RunningStatement.changesUnmatchedRows())
+                        .mayExist()
                 || RunningStatement.mayRelyOnUnchangedRows();
         return rewrite(operation, files).marking(readsOtherRows ? Effect.Marks.BY_FILE : Effect.Marks.BY_ROW);
     }
@@ -154,8 +158,15 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
                 .map(read -> new Read(versions.oldest(), versions.newest(), read.where()));
     }
 
-    private EarlierRows earlierRows(TableRef version) {
-        return isolation.followsEarlierReads() ? EarlierRows.behindFrames(version) : EarlierRows.none(version);
+    /** Such a statement has seen whatever it removes. */
+    private static boolean isOfAllFiles(@Nullable Read read) {
+        return read != null && read.where() == null;
+    }
+
+    private EarlierRows earlierRows(TableRef version, boolean takesUnlistedRows) {
+        return isolation.followsEarlierReads()
+                ? EarlierRows.behindSources(version, takesUnlistedRows)
+                : EarlierRows.none(version);
     }
 
     private FileSelection filesOf(TableRef version, Predicate[] predicates) {
@@ -171,8 +182,25 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
             return all.alsoReading(new Read(stated, stated, own == null ? null : own.where()))
                     .checked(true, "Read " + table.name() + " again, and state that version as the readVersion.");
         }
-        boolean isEarlier = read != null && read.oldest() < table.ref().version();
+        boolean isEarlier = read != null
+                && (read.oldest() < table.ref().version()
+                        || RunningStatement.scanned(table.ref(), CachedQueries::pins)
+                                .isPresent());
         return all.checked(isolation.isSerializable(), isEarlier ? remedy() : "");
+    }
+
+    /** For a statement that has changed nothing, and so has no commit for the coordinator to check. */
+    void requireStatedVersion(Effect effect) {
+        Long stated = isolation.readVersion();
+        Read read = effect.read();
+        if (stated != null
+                && read != null
+                && Changes.since(stated, table.ref(), commit -> true).mayTouch(read.where(), FileGroups.ALL)) {
+            throw LedgerlineException.conflict(
+                    "What this statement reads of " + table.name() + " has changed since version " + stated
+                            + ". Nothing was committed. " + effect.remedy(),
+                    table.ref().version());
+        }
     }
 
     private String remedy() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import scala.PartialFunction;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
@@ -28,6 +29,10 @@ final class Trees {
             return BoxedUnit.UNIT;
         });
         return found;
+    }
+
+    static LogicalPlan withoutAliases(LogicalPlan plan) {
+        return plan instanceof SubqueryAlias alias ? withoutAliases(alias.child()) : plan;
     }
 
     static <T> List<T> list(scala.collection.Seq<T> items) {

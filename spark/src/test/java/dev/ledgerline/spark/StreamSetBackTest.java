@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.TableClient;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +53,27 @@ class StreamSetBackTest extends OnSpark {
         setBack();
 
         assertThatThrownBy(() -> run("id > 100")).hasStackTraceContaining("was set back");
+    }
+
+    @Test
+    void aBatchOfAReleaseWithoutFingerprintsIsSkippedOnlyIfItIsReplayed() throws Exception {
+        start("backolder");
+        deliver(2, "true");
+        TableClient older = client.table(table);
+        String app = older.describe().epochs().keySet().iterator().next();
+        List<DataFile> second =
+                older.plan(PlanRequest.where("id = 2").withStats(true)).toList();
+        older.restore(1, CommitOptions.NONE);
+        older.commit(Actions.of(second, List.of()), CommitOptions.NONE.withEpoch(app, 1));
+
+        Files.delete(folder.resolve("checkpoint/commits/1"));
+        Files.delete(folder.resolve("checkpoint/commits/.1.crc"));
+        run("true");
+        assertThat(ids()).containsExactly(1L, 2L);
+
+        setBack();
+        assertThatThrownBy(() -> deliver(9, "true")).hasStackTraceContaining("was set back");
+        assertThatThrownBy(() -> run("true")).hasStackTraceContaining("was set back");
     }
 
     private void start(String name) throws Exception {

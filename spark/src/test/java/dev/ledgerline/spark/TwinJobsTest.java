@@ -27,7 +27,8 @@ class TwinJobsTest extends OnSpark {
         spark.table(table).write().parquet(copy);
         appendOutside(table, 4, "d");
 
-        overwrite(table, spark.read().parquet(copy));
+        runOnceItSaysThatItsRowsArePlainValues(
+                table, () -> overwrite(table, spark.read().parquet(copy)));
 
         assertThat(ids(table)).containsExactly(1, 3, 7, 7);
     }

@@ -30,6 +30,7 @@ import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -316,9 +317,10 @@ public final class Committer {
             if (last == null || last.number() < epoch.number()) {
                 return false;
             }
-            boolean mayBeTheLast =
-                    last.number() == epoch.number() && (last.fingerprint() == null || last.equals(epoch));
-            if (epoch.fingerprint() == null || mayBeTheLast) {
+            boolean isTheLast = last.number() == epoch.number()
+                    && Objects.requireNonNullElse(last.fingerprint(), CommitOptions.NO_FINGERPRINT)
+                            .equals(epoch.fingerprint());
+            if (epoch.fingerprint() == null || isTheLast) {
                 return true;
             }
             throw conflict(
