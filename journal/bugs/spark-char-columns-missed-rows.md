@@ -1,22 +1,22 @@
 # Engines missed each other's rows in a CHAR column
 
-Fixed. Breaks E2, W11, W12.
+Fixed, but for values that an earlier release has stored. Breaks E2, W11, W12.
 
-**Found by** a new independent test of the clients and connectors.
+**Found by** two independent model testers.
 
-**How it showed.** Spark's `UPDATE` and `MERGE` missed a row that `append` had stored unpadded. `ledgerline delete` and
-`merge` missed one that Spark had padded.
+**How it showed.** Spark's `UPDATE` and `MERGE` missed a row that `append` had stored unpadded. `query`, `delete` and `merge` missed one that Spark had padded.
+With `readSideCharPadding=false`, Spark's `SELECT` and `DELETE` matched different rows.
 
-**Cause.** Only Spark pads a `CHAR(n)`, and not in the scans of an `UPDATE` or a
-`MERGE`. `import` refused such columns, but
-the connector made them.
+**Cause.** Only Spark pads a `CHAR(n)`: when it writes, and in some scans under some settings. `import` refused such columns, but the connector made them.
 
-**Fix.** The connector refuses a new `CHAR(n)` column, at any depth. In a table that has one already, no test of it rules out
-a file or a row group, so Spark finds both spellings. Other engines still see such a column as the strings that are stored,
-with their spaces. The scripts of clients/15 and clients/16 were replaced by copies that create their table over HTTP, as the
-earlier release did through Spark.
+**Fix.** The connector refuses a new `CHAR(n)` column, at any depth. In a table that has one, it pads in every scan, and no test of it rules out a file or a row group, so Spark finds both spellings.
+It stores a top-level column's values without the padding, so that `code = 'ab'` finds them in every engine.
 
-**Test.** `ExactValuesTest.noNewColumnIsAChar` and `aCharColumnOfAnEarlierTableIsComparedAsItIsRead`.
+**What stays.** Values that an earlier release stored with their padding are plain strings to other engines, until Spark runs `UPDATE t SET code = code`. No reader-side fix can cover them: Iceberg's and Delta's readers open the files themselves.
+Having Spark take the column for a plain string was worked out and dropped. All engines would agree, but Spark's own jobs would silently stop matching their old rows, and their merges would double keys.
+Only Spark shows the padding, as to `length` and `LIKE`.
 
-**Cost.** `CHAR(n)` must become `STRING` or `VARCHAR(n)` in `CREATE TABLE`. Conditions on existing ones prune nothing.
-A rewrite reads their values padded, as a query does, and stores them so.
+**Test.** In `ExactValuesTest`: `noNewColumnIsAChar`, `aCharColumnOfAnEarlierTableIsComparedAsItIsRead`, `enginesAndStatementsMatchTheSameRowsOfACharColumn`, and the expected failure `alsoWhereAnEarlierReleaseHasStoredThePadding`.
+The scripts of clients/15 and clients/16 were replaced by copies that create their table over HTTP.
+
+**Cost.** `CHAR(n)` must become `STRING` or `VARCHAR(n)` in `CREATE TABLE`. Conditions on existing ones prune nothing, and they are read by row.

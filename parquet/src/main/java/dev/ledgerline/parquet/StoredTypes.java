@@ -35,6 +35,15 @@ public final class StoredTypes {
                         fits(leaf, file.narrowestOf(leaf), wanted) ? null : describe(name, leaf.name(), wanted));
     }
 
+    /** Whether all that a file has of the column is of its very type, and not of one that is only read as it. */
+    public static boolean isExact(StoredSchema file, Field column) {
+        return find(
+                        file,
+                        column,
+                        (leaf, wanted, name) -> leaf.isStandard() && leaf.type().equals(wanted) ? null : name)
+                .isEmpty();
+    }
+
     /**
      * Likewise, for a form that Iceberg's format lacks. Its Java readers decode a column as if they had written it, so
      * they take milliseconds for microseconds, and 16 bytes of text for a UUID.

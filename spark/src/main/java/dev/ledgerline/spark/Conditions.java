@@ -65,7 +65,7 @@ final class Conditions {
     }
 
     /** Spark pads what it reads of a CHAR column, so what is stored may differ from what is compared. */
-    boolean testsPaddedColumn(Filter filter) {
+    private boolean testsPaddedColumn(Filter filter) {
         return Stream.of(filter.v2references()).anyMatch(path -> layout.isPadded(path[0]));
     }
 

@@ -23,6 +23,7 @@ import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.NamedReference;
 import org.apache.spark.sql.connector.expressions.Transform;
 import org.apache.spark.sql.types.DataType$;
+import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructType;
 
 /** Translates what CREATE TABLE and ALTER TABLE state, and refuses by name what Ledgerline would not keep. */
@@ -205,6 +206,10 @@ final class Definitions {
                 changes.withArrayProperty("drop").add(reference(path));
             }
         } else if (change instanceof TableChange.UpdateColumnType update) {
+            if (update.newDataType() instanceof StringType && table.typeAt(path) instanceof StringType) {
+                throw LedgerlineException.badRequest("The length limit of '" + String.join(".", path)
+                        + "' cannot change. Add a new column, fill it with UPDATE, and drop this one.");
+            }
             Field wider = Schemas.fields(new StructType().add(path[0], update.newDataType()))
                     .get(0);
             changes.withObjectProperty("widen").putPOJO(reference(path), wider.type());

@@ -24,23 +24,27 @@ final class FooterCheck {
     private final StructType stored;
     private final ChangedColumns changed;
     private final List<Field> columns;
+    private final List<Field> tested;
     private final Configuration hadoop;
     private final Map<String, Store> folders = new HashMap<>();
     private @Nullable StoredFooter lastGood;
     private boolean hasDoubtfulTimes;
+    private boolean hasTestedTypes;
 
-    /** For one task, which reads the columns {@code stored}. */
-    FooterCheck(String tableFolder, StructType stored, ChangedColumns changed, Configuration hadoop) {
+    /** For one task, which reads the columns {@code stored}, and has filters on the {@code tested} ones. */
+    FooterCheck(
+            String tableFolder, StructType stored, StructType tested, ChangedColumns changed, Configuration hadoop) {
         this.changed = changed;
         this.tableFolder = tableFolder;
         this.stored = stored;
         this.columns = Schemas.fields(stored);
+        this.tested = Schemas.fields(tested);
         this.hadoop = hadoop;
     }
 
     /**
      * Refuses a file that stores one of the columns as another type, or has a time that Spark would change. Returns
-     * whether its footer's bounds can be used.
+     * whether its footer's bounds can be used. Spark would cut a filter's values down to a narrower stored type.
      */
     boolean requireReadable(FilePart part) {
         if (columns.isEmpty()) {
@@ -55,12 +59,15 @@ final class FooterCheck {
         if (lastGood == null || !footer.isAlike(lastGood)) {
             footer.columns().ifPresent(schema -> requireTypes(file.location(tableFolder), schema, columns));
             hasDoubtfulTimes = hasDoubtfulTimes(footer, columns);
+            hasTestedTypes = footer.columns()
+                    .filter(schema -> tested.stream().allMatch(column -> StoredTypes.isExact(schema, column)))
+                    .isPresent();
             lastGood = footer;
         }
         if (hasDoubtfulTimes) {
             TimeCheck.requireExact(file.location(tableFolder), part, footer.origin(), stored, hadoop);
         }
-        return footer.origin().hasReliableStatistics();
+        return hasTestedTypes && footer.origin().hasReliableStatistics();
     }
 
     private static boolean hasDoubtfulTimes(StoredFooter footer, List<Field> columns) {

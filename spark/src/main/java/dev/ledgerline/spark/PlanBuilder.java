@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InSet;
@@ -15,9 +16,8 @@ import org.apache.spark.sql.execution.datasources.DataSourceStrategy$;
 import org.apache.spark.sql.internal.connector.SupportsPushDownCatalystFilters;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DecimalType;
-import org.apache.spark.sql.types.DoubleType;
-import org.apache.spark.sql.types.FloatType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -32,6 +32,20 @@ final class PlanBuilder
                 SupportsPushDownAggregates,
                 SupportsPushDownLimit {
     private static final int FEW_ROWS = 2000;
+
+    /**
+     * To Parquet's filters -0.0 is not 0.0, and most writers leave NaN out of a row group's maximum. Arrow before 4.0
+     * ordered decimals wrongly.
+     */
+    private static final Set<DataType> WITH_SOUND_BOUNDS = Set.of(
+            DataTypes.BooleanType,
+            DataTypes.ByteType,
+            DataTypes.ShortType,
+            DataTypes.IntegerType,
+            DataTypes.LongType,
+            DataTypes.DateType,
+            DataTypes.TimestampType,
+            DataTypes.StringType);
 
     private final LedgerlineTable table;
     private final CaseInsensitiveStringMap options;
@@ -120,9 +134,14 @@ final class PlanBuilder
                 .toArray(Predicate[]::new);
     }
 
+    /** A column that holds a CHAR is padded by its whole declared type, and so keeps all its fields. */
     @Override
     public void pruneColumns(StructType required) {
-        this.required = required;
+        this.required = new StructType(Stream.of(required.fields())
+                .map(column -> table.layout().isPadded(column.name())
+                        ? table.layout().schema().apply(column.name())
+                        : column)
+                .toArray(StructField[]::new));
     }
 
     @Override
@@ -155,23 +174,19 @@ final class PlanBuilder
         return new Pushed(rowGroupFilters(), partitions, needsFewRows, options.containsKey("filesPerTask"));
     }
 
+    /** Only those of a form, and with values, that {@link Conditions} knows to be exact. */
     private List<Filter> rowGroupFilters() {
         if (table.layout().hasColumnMapping()) {
             return List.of();
         }
         return Stream.of(inWholeMilliseconds)
-                .filter(filter -> !conditions.testsPaddedColumn(filter))
+                .filter(filter -> conditions.toSql(new Filter[] {filter}) != null)
                 .filter(filter -> Stream.of(filter.v2references()).allMatch(this::skipsRowGroupsSafely))
                 .toList();
     }
 
-    /**
-     * To Parquet's filters -0.0 is not 0.0, and most writers leave NaN out of a row group's maximum. Arrow before 4.0
-     * ordered decimals wrongly.
-     */
     private boolean skipsRowGroupsSafely(String[] column) {
         DataType type = table.layout().typeAt(column);
-        return !conditions.isPartitionColumn(column)
-                && !(type instanceof FloatType || type instanceof DoubleType || type instanceof DecimalType);
+        return !conditions.isPartitionColumn(column) && type != null && WITH_SOUND_BOUNDS.contains(type);
     }
 }

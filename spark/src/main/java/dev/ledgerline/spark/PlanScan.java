@@ -106,7 +106,7 @@ class PlanScan implements SupportsReportStatistics, Batch {
     @Override
     public PartitionReaderFactory createReaderFactory() {
         PartitionReaderFactory stored = SliceReaders.of(columns, pushed, rewritesFiles());
-        boolean pads = rewritesFiles() && Stream.of(columns.all().fieldNames()).anyMatch(columns.layout()::isPadded);
+        boolean pads = Stream.of(columns.all().fieldNames()).anyMatch(columns.layout()::isPadded);
         return pads ? new PaddedRows(stored, columns) : stored;
     }
 

@@ -23,6 +23,7 @@ final class RowDifference implements PartitionReader<InternalRow> {
 
     private final PartitionReader<InternalRow> before;
     private final PartitionReader<InternalRow> after;
+    private final StructType columns;
     private final boolean hasUpdates;
     private final Function<UnsafeRow, byte[]> keyOf;
     private final UnsafeRow row;
@@ -36,7 +37,7 @@ final class RowDifference implements PartitionReader<InternalRow> {
     private boolean isAfter;
     private long copiesLeft;
 
-    /** @param before like {@code after}, gives {@link UnsafeRow}s, whose bytes are equal if their values are */
+    /** @param before like {@code after}, gives {@link UnsafeRow}s, whose bytes are equal if their values are, but for NaN */
     RowDifference(
             StructType columns,
             @Nullable List<String> key,
@@ -44,6 +45,7 @@ final class RowDifference implements PartitionReader<InternalRow> {
             PartitionReader<InternalRow> after) {
         this.before = before;
         this.after = after;
+        this.columns = columns;
         this.hasUpdates = key != null;
         UnsafeProjection inKey = UnsafeProjection.create(Trees.seq((key == null ? List.<String>of() : key)
                 .stream()
@@ -108,7 +110,9 @@ final class RowDifference implements PartitionReader<InternalRow> {
 
     private void count(PartitionReader<InternalRow> rows, int sign) throws IOException {
         while (rows.next()) {
-            byRow.add(((UnsafeRow) rows.get()).getBytes(), NO_ROW, sign);
+            UnsafeRow values = (UnsafeRow) rows.get();
+            OneNaN.putInto(values, columns);
+            byRow.add(values.getBytes(), NO_ROW, sign);
         }
     }
 

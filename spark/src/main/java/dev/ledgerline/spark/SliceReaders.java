@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.parquet.ChangedColumns;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.spark.broadcast.Broadcast;
@@ -30,12 +31,14 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param unfiltered skips no row groups, for files whose footers may be wrong
  * @param stored the columns that are read from the files, under their physical names
+ * @param tested those by which row groups are skipped
  * @param live null if the table had no deletion vectors when it was loaded
  */
 record SliceReaders(
         PartitionReaderFactory parquet,
         PartitionReaderFactory unfiltered,
         StructType stored,
+        StructType tested,
         ChangedColumns changed,
         StructType constants,
         FileColumns hidden,
@@ -56,10 +59,16 @@ record SliceReaders(
                 rowGroupFilters.length == 0 ? filtered : new ParquetReaders(hadoop, columns, stored, new Filter[0]);
         UnknownColumns unknown =
                 forRewrite ? new UnknownColumns(layout.writtenSchema(), layout.changed(), hadoop.value()) : null;
+        List<String> tested = Stream.of(rowGroupFilters)
+                .flatMap(filter -> Stream.of(filter.v2references()))
+                .map(path -> path[0])
+                .distinct()
+                .toList();
         return new SliceReaders(
                 filtered,
                 unfiltered,
                 stored,
+                Schemas.select(layout.schema(), tested),
                 layout.changed(),
                 columns.constant(),
                 FileColumns.of(layout),
@@ -94,7 +103,7 @@ record SliceReaders(
             Skipping<T> skipping) {
         String folder = input.table().location();
         FooterCheck footers =
-                new FooterCheck(folder, stored, changed, hadoop.value().value());
+                new FooterCheck(folder, stored, tested, changed, hadoop.value().value());
         return new ChainedReader<>(
                 input.parts()
                         .filter(part -> partitions.holdsIn(part.partitionValues()))

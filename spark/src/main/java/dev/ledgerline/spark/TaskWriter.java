@@ -52,6 +52,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final Conformance conformance;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
+    /** Null if the table has no CHAR column. */
+    private final @Nullable UnsafeProjection unpadded;
     /** Spark leaves the hidden columns that a rewrite has named at the end of its rows. */
     private final ProjectingInternalRow withoutHidden;
 
@@ -88,12 +90,16 @@ final class TaskWriter implements DataWriter<InternalRow> {
                                 .<Object>mapToObj(i -> i)
                                 .toList())
                         .toIndexedSeq());
+        this.unpadded = Stream.of(schema.fields()).anyMatch(Schemas::isPadded)
+                ? UnsafeProjection.create(Trees.seq(PaddedRows.unpadded(settings.layout())))
+                : null;
         this.partitionOf =
                 UnsafeProjection.create(CollectionConverters.asScala(keys).toSeq());
     }
 
     @Override
-    public void write(InternalRow row) throws IOException {
+    public void write(InternalRow given) throws IOException {
+        InternalRow row = unpadded == null ? given : unpadded.apply(given);
         UnsafeRow key = partitionOf.apply(row);
         OutputWriter out = file;
         if (out == null || !key.equals(partition) || rows == settings.rowsPerFile()) {

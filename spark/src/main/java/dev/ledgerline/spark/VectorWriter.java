@@ -6,19 +6,24 @@ import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.run.DeletedRows;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.FileStatistics;
+import dev.ledgerline.parquet.StoredFooter;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import scala.Tuple2;
 
@@ -49,8 +54,7 @@ record VectorWriter(TaskWriters writers, WholeRows readers) implements Serializa
                 Tuple2<String, RoaringBitmap> lost = files.next();
                 DataFile file = entryOf(lost._1());
                 RoaringBitmap all = RoaringBitmap.or(lost._2(), DeletedRows.of(file.deletionVector()));
-                DeletionVector vector = DeletedRows.toVectorIfWorthwhile(
-                        all, file.stats() == null ? 0 : FileStatistics.rowsIn(file.stats()));
+                DeletionVector vector = vectorOf(file, all);
                 if (vector == null) {
                     copyOthers(file, lost._2(), rest);
                 }
@@ -68,6 +72,19 @@ record VectorWriter(TaskWriters writers, WholeRows readers) implements Serializa
                             }));
             return List.of(changed.toMessage(), rest.commit()).iterator();
         }
+    }
+
+    /** Null also if the entry's count of rows is false, since counts and feeds work out a marked file's rows from it. */
+    private @Nullable DeletionVector vectorOf(DataFile file, RoaringBitmap deleted) {
+        long stated = file.stats() == null ? 0 : FileStatistics.rowsIn(file.stats());
+        DeletionVector vector = DeletedRows.toVectorIfWorthwhile(deleted, stated);
+        if (vector == null) {
+            return null;
+        }
+        Store folder = Stores.open(
+                Objects.requireNonNullElse(file.root(), writers.table().location()));
+        StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
+        return footer != null && footer.records() == stated ? vector : null;
     }
 
     private DataFile entryOf(String path) {

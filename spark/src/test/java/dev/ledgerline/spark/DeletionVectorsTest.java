@@ -3,6 +3,8 @@ package dev.ledgerline.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.client.Actions;
 import java.util.List;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.streaming.StreamingQuery;
@@ -108,5 +110,19 @@ class DeletionVectorsTest extends OnSpark {
                 .trigger(Trigger.AvailableNow())
                 .start(folder);
         assertThat(stream.awaitTermination(120_000)).isTrue();
+    }
+
+    @Test
+    void aFileWhoseEntryMiscountsItsRowsIsWrittenAnew() {
+        sql("CREATE TABLE ledger.miscounted" + ON + " AS SELECT id FROM range(0, 10, 1, 1)");
+        var table = client.table("miscounted").withDeletionVectors();
+        var file = table.plan(PlanRequest.ALL).toList().get(0);
+        table.commit(Actions.of(List.of(file.withStats("{\"numRecords\":5}")), List.of()));
+
+        sql("DELETE FROM ledger.miscounted WHERE id = 1");
+
+        assertThat(rows("SELECT id FROM ledger.miscounted WITH (readChangeFeed = true, startingVersion = 3)"))
+                .containsExactly("{\"id\":1}");
+        assertThat(number("SELECT count(*) FROM ledger.miscounted")).isEqualTo(9);
     }
 }

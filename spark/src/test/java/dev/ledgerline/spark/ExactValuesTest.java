@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.temporal.JulianFields;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -162,6 +165,14 @@ class ExactValuesTest extends OnSpark {
                 .isOne();
         assertThatThrownBy(() -> number("SELECT count(at) FROM ledger." + table))
                 .hasStackTraceContaining("the writer's time zone");
+    }
+
+    @Test
+    void aLongerVarcharIsRefusedWithItsCause() {
+        sql("CREATE TABLE ledger.limited_codes (code VARCHAR(4))");
+
+        assertThatThrownBy(() -> sql("ALTER TABLE ledger.limited_codes ALTER COLUMN code TYPE VARCHAR(8)"))
+                .hasMessageContaining("length limit of 'code'");
     }
 
     @Test
@@ -327,5 +338,104 @@ class ExactValuesTest extends OnSpark {
         }
 
         assertThat(version("continuous")).isZero();
+    }
+
+    @Test
+    void aFilterKeepsItsValuesInAFileOfANarrowerType() throws IOException {
+        sql("CREATE TABLE ledger.narrower (id BIGINT, box STRUCT<w: BIGINT>)");
+        commit("narrower", "optional int32 id; optional group box { optional int32 w; }", Map.of(), row -> row.append(
+                        "id", 2)
+                .addGroup("box")
+                .add("w", 2));
+
+        for (String column : List.of("id", "box.w")) {
+            assertThat(rows("SELECT id FROM ledger.narrower WHERE " + column + " NOT IN (1, 4294967298)"))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aStringThatIsNotUtf8SkipsNoRowGroup() {
+        sql("CREATE TABLE ledger.undecoded AS SELECT string(X'FF') s");
+
+        assertThat(number("SELECT count(*) FROM ledger.undecoded WHERE s = string(X'FF')"))
+                .isOne();
+    }
+
+    @Test
+    void toTheFeedAllNaNsAreEqualAndTheTwoZerosDiffer() throws IOException {
+        sql("CREATE TABLE ledger.nans (id INT, x DOUBLE, box STRUCT<f: FLOAT, m: MAP<INT, ARRAY<DOUBLE>>>)");
+        Path folder = FOLDER.resolve("nans");
+        spark.sql("SELECT id, x, named_struct('f', float(x), 'm', map(1, array(x, NULL))) box"
+                        + " FROM VALUES (1, 0D), (2, double('NaN')) v(id, x)")
+                .coalesce(1)
+                .write()
+                .option("compression", "none")
+                .option("parquet.page.write-checksum.enabled", false)
+                .parquet(folder.toString());
+        // Java's writer has one form of NaN, so the sign is set afterwards.
+        byte[] written = Files.readAllBytes(
+                Path.of(URI.create(spark.read().parquet(folder.toString()).inputFiles()[0])));
+        HexFormat hex = HexFormat.ofDelimiter(" ");
+        byte[] signed = hex.parseHex(
+                hex.formatHex(written).replace("00 00 f8 7f", "00 00 f8 ff").replace("00 00 c0 7f", "00 00 c0 ff"));
+        Files.write(Path.of(client.table("nans").describe().location(), "signed.parquet"), signed);
+        client.table("nans").commit(Actions.of(List.of(DataFile.of("signed.parquet", signed.length)), List.of()));
+
+        sql("UPDATE ledger.nans SET x = -x WHERE id = 1");
+
+        assertThat(rows("SELECT x FROM ledger.nans WITH (readChangeFeed = true, startingVersion = 2)"))
+                .containsExactlyInAnyOrder("{\"x\":0.0}", "{\"x\":-0.0}");
+    }
+
+    @Test
+    void enginesAndStatementsMatchTheSameRowsOfACharColumn() throws IOException {
+        createWithAPaddedValue("codes");
+        sql("UPDATE ledger.codes SET code = code", "INSERT INTO ledger.codes VALUES ('ab')");
+        commit("codes", "optional binary code (STRING);", Map.of(), row -> row.add("code", "ab"));
+
+        assertThat(matchesOfQuery("codes")).isEqualTo(3);
+        with(Map.of("spark.sql.readSideCharPadding", "false"), () -> {
+            assertThat(rows("SELECT * FROM ledger.codes WHERE code = 'ab'")).hasSize(3);
+            int selected =
+                    rows("SELECT * FROM ledger.codes WHERE code LIKE 'ab'").size();
+            sql("DELETE FROM ledger.codes WHERE code LIKE 'ab'");
+            assertThat(rows("TABLE ledger.codes")).hasSize(3 - selected);
+        });
+    }
+
+    @Test
+    @KnownBug("spark-char-columns-missed-rows")
+    void alsoWhereAnEarlierReleaseHasStoredThePadding() throws IOException {
+        createWithAPaddedValue("old_codes");
+
+        assertThat(rows("SELECT * FROM ledger.old_codes WHERE code = 'ab'")).hasSize(matchesOfQuery("old_codes"));
+    }
+
+    @Test
+    void oneFieldOfAStructWithACharCanBeRead() {
+        String definition = """
+                {"schema":[{"name":"box","metadata":{"__CHAR_VARCHAR_TYPE_STRING":"struct<kg:int,code:char(4)>"},
+                 "type":{"type":"struct","fields":[{"name":"kg","type":"integer"},{"name":"code","type":"string"}]}}]}""";
+        client.create("boxed_codes", Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class));
+        sql("INSERT INTO ledger.boxed_codes SELECT struct(1, 'ab')");
+
+        for (String pads : List.of("true", "false")) {
+            with(Map.of("spark.sql.readSideCharPadding", pads), () -> assertThat(
+                            number("SELECT length(box.code) FROM ledger.boxed_codes"))
+                    .isEqualTo(4));
+        }
+    }
+
+    private static void createWithAPaddedValue(String table) throws IOException {
+        String definition = """
+                {"schema":[{"name":"code","type":"string","metadata":{"__CHAR_VARCHAR_TYPE_STRING":"char(4)"}}]}""";
+        client.create(table, Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class));
+        commit(table, "optional binary code (STRING);", Map.of(), row -> row.add("code", "ab  "));
+    }
+
+    private static int matchesOfQuery(String table) throws IOException {
+        String found = product.output("query", "SELECT code FROM " + table + " WHERE code = 'ab'", "--format", "csv");
+        return (int) found.lines().filter(line -> line.contains("ab")).count();
     }
 }
