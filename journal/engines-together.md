@@ -18,7 +18,7 @@ That is one whole run, with seed 1. An earlier one failed in the rig: Trino turn
 
 Over 650 queries by hand compared tables with the same rows as `VALUES`: extreme values of eleven types as plain, partition and key columns,
 odd names, 900 columns, no rows, and swapped, dropped and widened columns. Six differed, all with `IN` on a NaN or a negative zero.
-Trino's Iceberg connector gave the same six answers as ours, so those are Trino's own.
+Trino's Iceberg connector gave the same six answers as ours, so those are [Trino's own](bugs/trino-tells-the-zeros-of-a-real-apart.md).
 
 ## Iceberg's writers
 

@@ -118,6 +118,13 @@
         </dependency>
         <dependency>
           <groupId>dev.ledgerline</groupId>
+          <artifactId>ledgerline-api</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>dev.ledgerline</groupId>
           <artifactId>ledgerline-command</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>

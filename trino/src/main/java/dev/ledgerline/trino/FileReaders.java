@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.joda.time.DateTimeZone;
 import org.roaringbitmap.RoaringBitmap;
@@ -36,6 +37,9 @@ final class FileReaders {
     private final ChangedColumns changed;
     private final List<TableColumn> columns;
     private final Map<TableColumn, Domain> filter;
+    /** In full, unlike the {@code filter}. */
+    private final Map<TableColumn, Domain> tested;
+
     private final TrinoTypes types;
 
     FileReaders(TableDefinition table, List<TableColumn> columns, TupleDomain<TableColumn> filter, TrinoTypes types) {
@@ -43,6 +47,9 @@ final class FileReaders {
         this.changed = ChangedColumns.of(table);
         this.columns = columns;
         this.filter = filter.simplify(MOST_RANGES).getDomains().orElse(Map.of());
+        this.tested = filter.filter((column, domain) -> column.isTestedByScan())
+                .getDomains()
+                .orElse(Map.of());
         this.types = types;
     }
 
@@ -61,7 +68,10 @@ final class FileReaders {
         List<Column> read = new ArrayList<>();
         List<Function<SourcePage, Block>> outputs = new ArrayList<>();
         Map<ColumnDescriptor, Domain> bounded = new HashMap<>();
-        for (TableColumn column : columns) {
+        List<TableColumn> needed = Stream.concat(
+                        columns.stream(), tested.keySet().stream().filter(column -> !columns.contains(column)))
+                .toList();
+        for (TableColumn column : needed) {
             Field field = table.column(column.name()).orElseThrow();
             Decoding decoding = column.partitions() ? null : stored.decodingOf(field);
             if (decoding == null) {
@@ -96,7 +106,10 @@ final class FileReaders {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
-        return new FileRows(file, reader, outputs, deleted);
+        List<FileRows.Test> tests = tested.entrySet().stream()
+                .map(test -> new FileRows.Test(outputs.get(needed.indexOf(test.getKey())), test.getValue()))
+                .toList();
+        return new FileRows(file, reader, outputs.subList(0, columns.size()), tests, deleted);
     }
 
     private static List<RowGroupInfo> rowGroups(OpenFile file, List<Column> read, Map<ColumnDescriptor, Domain> bounded)

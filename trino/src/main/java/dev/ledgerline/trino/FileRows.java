@@ -4,7 +4,9 @@ import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.connector.SourcePage;
+import io.trino.spi.predicate.Domain;
 import io.trino.spi.type.BigintType;
+import io.trino.spi.type.TypeUtils;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -21,20 +23,37 @@ import org.roaringbitmap.RoaringBitmap;
  * @param outputs for each column of the scan, makes its values from a page of the reader's
  * @param deleted if there are any, the reader's last column has each row's position in the file
  */
-record FileRows(OpenFile file, ParquetReader reader, List<Function<SourcePage, Block>> outputs, RoaringBitmap deleted)
+record FileRows(
+        OpenFile file,
+        ParquetReader reader,
+        List<Function<SourcePage, Block>> outputs,
+        List<Test> tests,
+        RoaringBitmap deleted)
         implements AutoCloseable {
+    /** Only the rows whose value is in the domain are given. */
+    record Test(Function<SourcePage, Block> values, Domain domain) {}
+
     /** Null after the last. */
     @Nullable
     SourcePage nextPage() {
         SourcePage stored = Failures.reading(file.location(), reader::nextPage);
-        if (stored != null && !deleted.isEmpty()) {
-            Block positions = stored.getBlock(stored.getChannelCount() - 1);
-            int[] live = IntStream.range(0, stored.getPositionCount())
-                    .filter(row -> !deleted.contains(Math.toIntExact(BigintType.BIGINT.getLong(positions, row))))
-                    .toArray();
-            return new LazyPage(stored, live.length < stored.getPositionCount() ? live : null);
+        if (stored == null) {
+            return null;
+        } else if (deleted.isEmpty() && tests.isEmpty()) {
+            return new LazyPage(stored, null);
         }
-        return stored == null ? null : new LazyPage(stored, null);
+        IntStream rows = IntStream.range(0, stored.getPositionCount());
+        if (!deleted.isEmpty()) {
+            Block positions = stored.getBlock(stored.getChannelCount() - 1);
+            rows = rows.filter(row -> !deleted.contains(Math.toIntExact(BigintType.BIGINT.getLong(positions, row))));
+        }
+        for (Test test : tests) {
+            Block values = Failures.reading(file.location(), () -> test.values.apply(stored));
+            rows = rows.filter(row ->
+                    test.domain.includesNullableValue(TypeUtils.readNativeValue(test.domain.getType(), values, row)));
+        }
+        int[] live = rows.toArray();
+        return new LazyPage(stored, live.length < stored.getPositionCount() ? live : null);
     }
 
     @Override

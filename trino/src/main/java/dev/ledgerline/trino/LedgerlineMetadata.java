@@ -158,8 +158,10 @@ final class LedgerlineMetadata implements ConnectorMetadata {
         if (scan.counts().isPresent() || narrowed.equals(scan)) {
             return Optional.empty();
         }
-        TupleDomain<ColumnHandle> left =
-                constraint.getSummary().filter((column, domain) -> !((TableColumn) column).isSettledByLog());
+        TupleDomain<ColumnHandle> left = constraint
+                .getSummary()
+                .filter((column, domain) ->
+                        column instanceof TableColumn own && !own.isSettledByLog() && !own.isTestedByScan());
         return Optional.of(new ConstraintApplicationResult<>(narrowed, left, constraint.getExpression(), false));
     }
 

@@ -35,6 +35,11 @@ public record TableColumn(String name, Type type, boolean partitions) implements
         return partitions && !TypeUtils.typeHasNaN(type);
     }
 
+    /** Whether the scan tests its rows itself. For a short IN list of REALs Trino compares bits, and so tells the zeros apart. */
+    boolean isTestedByScan() {
+        return type instanceof RealType;
+    }
+
     /** This partition column's value as Trino holds it, read as the planner reads it. */
     @Nullable
     Object valueIn(Map<String, @Nullable String> partitionValues, TableDefinition table) {

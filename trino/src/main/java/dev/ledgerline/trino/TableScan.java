@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id tells the table from a later one of the same name
  * @param definitionJson text, since Trino's Jackson does not see the plugin's serializers
- * @param filter is enforced on the columns that the log settles, and only prunes on the others
+ * @param filter is enforced on the columns that the log settles or the scan tests, and only prunes on the others
  * @param counts present if the scan gives a row for each group, in place of the table's rows
  */
 public record TableScan(
