@@ -121,6 +121,13 @@ public final class Spill implements Store, AutoCloseable {
         owned.forEach(SpillFile::discard);
     }
 
+    /** For a reader that has compared what it got with a checksum of what it wrote. */
+    public void requireIntact(boolean isIntact) {
+        if (!isIntact) {
+            throw StoreException.failed("read", location(), new IOException("it is not as it was written"));
+        }
+    }
+
     /** Takes an object out of this spill and makes it an evictable cache file, without copying. Null if absent. */
     @Nullable
     CacheFile moveToCache(String name) {

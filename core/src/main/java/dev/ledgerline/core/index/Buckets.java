@@ -14,14 +14,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * Deals records into stretches of the curve that a sample shows to be equally full. All buckets share one spill, in
- * which each chunk ends with the place of its bucket's chunk before. For one thread.
+ * which each chunk ends with the place of its bucket's chunk before, and a checksum. For one thread.
  */
 final class Buckets implements AutoCloseable {
     private static final String SPILLED = "records";
-    private static final int LINK_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int PLACE_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int LINK_BYTES = PLACE_BYTES + Integer.BYTES;
     private static final int RANKS_PER_BUCKET = 16;
 
     private final FacetStreams column;
@@ -104,6 +106,13 @@ final class Buckets implements AutoCloseable {
         spill.close();
     }
 
+    /** Of a chunk's records and the place that follows them. */
+    private static int checksum(byte[] bytes, int start, int recordBytes) {
+        CRC32C sum = new CRC32C();
+        sum.update(bytes, start, recordBytes + PLACE_BYTES);
+        return (int) sum.getValue();
+    }
+
     private final class Bucket implements RecordSource {
         private final int bufferStart;
         private int bufferedBytes;
@@ -138,6 +147,7 @@ final class Buckets implements AutoCloseable {
         private void spill(byte[] bytes, int start, int length) {
             LittleEndian.putLong(bytes, start + length, last.offset());
             LittleEndian.putInt(bytes, start + length + Long.BYTES, (int) last.length());
+            LittleEndian.putInt(bytes, start + length + PLACE_BYTES, checksum(bytes, start, length));
             upload.write(ByteBuffer.wrap(bytes, start, length + LINK_BYTES));
             last = new Span(spilledBytes, (long) length + LINK_BYTES);
             unread = last;
@@ -180,6 +190,8 @@ final class Buckets implements AutoCloseable {
             into.reserve((int) place.length());
             spill.read(SPILLED, place.offset(), into.bytes, 0, (int) place.length());
             into.size = (int) place.length() - LINK_BYTES;
+            spill.requireIntact(
+                    LittleEndian.getInt(into.bytes, into.size + PLACE_BYTES) == checksum(into.bytes, 0, into.size));
             chunk.takeAppended();
             return new Span(
                     LittleEndian.getLong(into.bytes, into.size),

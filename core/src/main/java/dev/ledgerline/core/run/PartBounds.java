@@ -3,9 +3,7 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.Loan;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -141,20 +139,14 @@ final class PartBounds implements AutoCloseable {
             ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
             spill.read(name, offset, header.array(), 0, HEADER_BYTES);
             int length = header.getInt();
-            requireIntact(length >= 0 && length <= Layout.MAX_SECTION_BYTES);
+            spill.requireIntact(length >= 0 && length <= Layout.MAX_SECTION_BYTES);
             byte[] body = new byte[length + ByteSource.SLACK_BYTES];
             spill.read(name, offset + HEADER_BYTES, body, 0, length);
-            requireIntact(header.getInt() == (Layout.checksum(body, 0, length) ^ code));
+            spill.requireIntact(header.getInt() == (Layout.checksum(body, 0, length) ^ code));
             offset += HEADER_BYTES + length;
             ByteSource in = new ByteSource();
             in.wrap(body, 0, length);
             copy(Bounds.readFrom(in, StreamId.ofCode(code).kind(), parts.size()), parts, all);
-        }
-
-        private void requireIntact(boolean isIntact) {
-            if (!isIntact) {
-                throw StoreException.failed("read", spill.location(), new IOException("it is not as it was written"));
-            }
         }
     }
 }

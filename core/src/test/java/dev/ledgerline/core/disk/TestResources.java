@@ -2,7 +2,13 @@ package dev.ledgerline.core.disk;
 
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Resources on a temporary directory. Closing them fails the test if memory or spill space is still held. */
 public final class TestResources implements AutoCloseable {
@@ -34,6 +40,26 @@ public final class TestResources implements AutoCloseable {
 
     public Resources resources() {
         return resources;
+    }
+
+    /** Flips a bit in each spill that is long enough, and says whether there was one. */
+    public boolean damageSpills(long offset) {
+        Path folder = resources.disk().newFile(LocalFolder.SCRATCH).path().getParent();
+        try (Stream<Path> files = Files.list(folder)) {
+            List<Path> spills =
+                    files.filter(file -> file.toFile().length() > offset).toList();
+            for (Path spill : spills) {
+                try (RandomAccessFile file = new RandomAccessFile(spill.toFile(), "rw")) {
+                    file.seek(offset);
+                    int sound = file.read();
+                    file.seek(offset);
+                    file.write(sound ^ 1);
+                }
+            }
+            return !spills.isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

@@ -39,6 +39,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -355,6 +356,15 @@ class IndexTreeTest {
 
         assertThat(derive(dropRows())).isNull();
         assertThat(home.list("", "", 100)).hasSameElementsAs(names);
+    }
+
+    @Test
+    void aBuildWhoseSpillIsDamagedFails() {
+        write(9_000, Paths.VERY_LONG, this::narrow);
+        AtomicBoolean isDamaged = new AtomicBoolean();
+
+        assertThatThrownBy(() -> build(() -> isDamaged.set(isDamaged.get() || owner.damageSpills(1_000))))
+                .hasMessageContaining("not as it was written");
     }
 
     /** Rewrites the run without a stretch of its rows and a third of the others, and returns what it was. */
