@@ -32,6 +32,9 @@ public final class PathRules {
     }
 
     private static void checkSteps(byte[] path, int length) {
+        if (NoteNames.isNote(path, length)) {
+            throw refusal(path, length, "has the name of one of Ledgerline's own notes");
+        }
         int start = 0;
         while (start <= length) {
             int end = ByteSearch.firstSlashOrNul(path, start, length);

@@ -3,6 +3,7 @@ package dev.ledgerline.core.vacuum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.action.NoteNames;
 import dev.ledgerline.core.action.PathRules;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.SteadyClock;
@@ -31,7 +32,7 @@ public final class WriteNotes {
     public static final int PATHS_PER_NOTE = 1_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(WriteNotes.class);
-    private static final String PREFIX = "_staging/write-";
+    private static final String PREFIX = NoteNames.FOLDER + "write-";
     private static final int NAMES_PER_PAGE = 1_000;
 
     private final Store folder;
@@ -80,19 +81,28 @@ public final class WriteNotes {
     /** The oldest notes after {@code startAfter} whose writers have had their time. */
     public List<String> overdue(long nowMillis, String startAfter, int limit) {
         String tooYoung = startOfNames(nowMillis - PATIENCE.toMillis());
-        return folder.list(PREFIX, startAfter, limit).stream()
+        return notesAfter(startAfter, limit).stream()
                 .filter(name -> name.compareTo(tooYoung) < 0)
                 .toList();
     }
 
+    /** Empty only if no more follow, however many files of users lie among them. */
+    private List<String> notesAfter(String startAfter, int limit) {
+        List<String> names = folder.list(PREFIX, startAfter, limit);
+        while (!names.isEmpty() && names.stream().noneMatch(NoteNames::isNote)) {
+            names = folder.list(PREFIX, names.get(names.size() - 1), limit);
+        }
+        return names.stream().filter(NoteNames::isNote).toList();
+    }
+
     /** Whether any note, however young, lists this path. */
     public boolean anyLists(String tableId, String path) {
-        List<String> names = folder.list(PREFIX, "", NAMES_PER_PAGE);
+        List<String> names = notesAfter("", NAMES_PER_PAGE);
         while (!names.isEmpty()) {
             if (names.stream().anyMatch(name -> pathsIn(name, tableId).contains(path))) {
                 return true;
             }
-            names = folder.list(PREFIX, names.get(names.size() - 1), NAMES_PER_PAGE);
+            names = notesAfter(names.get(names.size() - 1), NAMES_PER_PAGE);
         }
         return false;
     }

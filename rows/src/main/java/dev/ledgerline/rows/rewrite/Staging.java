@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.Json;
+import dev.ledgerline.core.action.NoteNames;
 import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -9,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * folder.
  */
 final class Staging {
-    static final String FOLDER = "_staging/";
-    private static final String LISTING = "files-";
+    static final String FOLDER = NoteNames.FOLDER;
+
+    /** Earlier releases know only {@link #EARLIER_LISTING}, and so cannot misjudge what these list. */
+    private static final String LISTING = "stored-";
+
+    private static final String EARLIER_LISTING = "files-";
     private static final String FAILURE = "failure";
     private static final String STUCK = "stuck";
     private static final int SETBACKS_FORGIVEN = 2;
-    private static final Pattern NOTE = Pattern.compile(
-            "files-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(counts|matched|setback-\\d+)-\\d+|failure|stuck");
 
     private final Store store;
     private final String prefix;
@@ -89,7 +91,7 @@ final class Staging {
     /** The full names of all notes. Users may keep files in such a folder too, even committed ones. */
     List<String> notes() {
         return store.list(prefix, "", Integer.MAX_VALUE).stream()
-                .filter(name -> NOTE.matcher(name.substring(prefix.length())).matches())
+                .filter(NoteNames::isNote)
                 .toList();
     }
 
@@ -97,7 +99,8 @@ final class Staging {
     Map<String, Listing> listingsAmong(List<String> notes) {
         Map<String, Listing> listings = new HashMap<>();
         for (String note : notes) {
-            byte[] json = note.startsWith(prefix + LISTING) ? store.read(note) : null;
+            boolean isListing = note.startsWith(prefix + LISTING) || note.startsWith(prefix + EARLIER_LISTING);
+            byte[] json = isListing ? store.read(note) : null;
             if (json != null) {
                 listings.put(note, Json.readRequest(json, Listing.class));
             }

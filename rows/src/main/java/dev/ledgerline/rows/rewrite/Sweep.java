@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.WriteNotes;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * the merge could have become adds it. An error proves neither, since a proxy may have sent it.
  */
 final class Sweep {
-    private static final int HISTORY_PAGE = 1_000;
+    /** After more than these, vacuum decides, which looks paths up instead of reading commits. */
+    private static final int MOST_COMMITS_READ = 1_000;
 
     /** A slower upload only leaves a useless file behind. */
     private static final Duration LONGEST_UPLOAD = Duration.ofHours(1);
@@ -37,6 +39,7 @@ final class Sweep {
 
     static void run(TableClient table, Store store) {
         Set<String> ended = new HashSet<>(store.folders(Staging.FOLDER));
+        ended.removeIf(folder -> RunId.parse(folder) == null);
         // A merge is open before it has a folder, so one that this later list does not show as open has ended.
         table.merges().stream()
                 .filter(merge -> merge.state().equals(MergeInfo.OPEN))
@@ -117,7 +120,7 @@ final class Sweep {
     /** Returns false if one of the versions has expired. */
     private static boolean tryRemoveCommitted(TableClient table, List<Long> versions, Set<String> paths) {
         try {
-            versions.forEach(version -> paths.removeAll(Commits.addedPaths(table, version)));
+            versions.forEach(version -> Commits.forEachAddedPath(table, version, paths::remove));
             return true;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.VERSION_EXPIRED) {
@@ -127,24 +130,19 @@ final class Sweep {
         }
     }
 
-    /** The versions that a forgotten merge could have become; null if history no longer tells. */
+    /** The versions that a forgotten merge could have become; null if history no longer tells, or they are too many. */
     private static @Nullable List<Long> possibleCommits(TableClient table, Staging.Listing listing) {
         TableInfo newest = table.describe();
-        if (!newest.id().equals(listing.tableId())) {
+        long since = newest.version() - listing.readVersion();
+        if (!newest.id().equals(listing.tableId()) || since < 0 || since > MOST_COMMITS_READ) {
             return null;
         }
-        List<Long> versions = new ArrayList<>();
-        for (long before = newest.version() + 1; before > listing.readVersion() + 1; ) {
-            List<CommitInfo> page =
-                    table.history(before, (int) Math.min(HISTORY_PAGE, before - listing.readVersion() - 1));
-            if (page.isEmpty()) {
-                return null;
-            }
-            page.stream()
-                    .filter(commit -> Work.OPERATIONS.contains(commit.operation()))
-                    .forEach(commit -> versions.add(commit.version()));
-            before = page.get(page.size() - 1).version();
-        }
-        return versions;
+        List<CommitInfo> commits = since == 0 ? List.of() : table.history(newest.version() + 1, (int) since);
+        return commits.size() < since
+                ? null
+                : commits.stream()
+                        .filter(commit -> commit.added() > 0)
+                        .map(CommitInfo::version)
+                        .toList();
     }
 }

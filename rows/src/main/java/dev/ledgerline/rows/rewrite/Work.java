@@ -23,7 +23,6 @@ sealed interface Work {
     String DELETE = "delete";
 
     /** What history calls the commits of such work. */
-    List<String> OPERATIONS = List.of(UPSERT, UPDATE, DELETE);
 
     /**
      * Changes matched rows and inserts the others, as far as its clauses say.

@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.client.Actions;
@@ -17,12 +18,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SweepTest {
+    private static final String FORGOTTEN = "0".repeat(12) + "-" + "a".repeat(32);
+
     @AutoClose
     private TestCluster cluster;
 
@@ -46,7 +50,7 @@ class SweepTest {
         Sweep.run(table, store);
         assertThat(cluster.storedPaths("t"))
                 .satisfiesExactly(
-                        list -> assertThat(list).startsWith(Staging.FOLDER + merge.id() + "/files-"),
+                        list -> assertThat(list).startsWith(Staging.FOLDER + merge.id() + "/stored-"),
                         file -> assertThat(file).isEqualTo("lost"));
 
         merge.abandon();
@@ -70,8 +74,8 @@ class SweepTest {
 
     @Test
     void theCommittedFilesOfAMergeThatTheCoordinatorsNoLongerKnowStay() {
-        attempt("forgotten", "won");
-        attempt("forgotten", "lost");
+        attempt(FORGOTTEN, "won");
+        attempt(FORGOTTEN, "lost");
         merge.putResult(0, Actions.of(List.of(DataFile.of("won", 1)), List.of()));
         merge.commit();
 
@@ -127,5 +131,49 @@ class SweepTest {
         Sweep.run(table, store);
 
         assertThat(cluster.storedPaths("t")).containsExactlyInAnyOrderElementsOf(own);
+    }
+
+    @Test
+    void aForgottenMergesFilesStayWhateverTheCommitThatAddedThemIsCalled() {
+        attempt(FORGOTTEN, "won");
+        attempt(FORGOTTEN, "lost");
+        MergeClient other = table.merge(
+                table.openMerge(MergeRequest.of(null, 1).withOperation("erase")).id());
+        other.putResult(0, Actions.of(List.of(DataFile.of("won", 1)), List.of()));
+        other.commit();
+
+        Sweep.run(table, store);
+
+        assertThat(cluster.storedPaths("t")).containsExactly("won");
+    }
+
+    @Test
+    void earlierReleasesFindNoListToDeleteBy() {
+        attempt(merge.id(), "won");
+
+        assertThat(store.list(Staging.FOLDER, "", 10))
+                .singleElement()
+                .asString()
+                .doesNotContain("/files-");
+    }
+
+    @Test
+    void liveFilesWithNamesLikeNotesStayAndTheNamesOfNotesCannotBeCommitted() {
+        List<String> own =
+                List.of("_staging/monday/counts-1", "_staging/monday/failure", "_staging/write-0001.parquet");
+        for (String path : own) {
+            store.create(path, ByteBuffer.allocate(1));
+            cluster.commit("t", path, null);
+        }
+
+        Sweep.run(table, store);
+        table.vacuum(false, path -> {});
+
+        assertThat(cluster.storedPaths("t")).isEqualTo(own);
+        for (String note : List.of(FORGOTTEN + "/counts-1", "write-" + "0".repeat(15) + "-" + new UUID(1, 2))) {
+            assertThatThrownBy(
+                            () -> table.commit(Actions.of(List.of(DataFile.of(Staging.FOLDER + note, 1)), List.of())))
+                    .hasMessageContaining("Ledgerline's own notes");
+        }
     }
 }
