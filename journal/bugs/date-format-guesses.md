@@ -14,4 +14,4 @@ Fixed. Listed as rows/03, rows/14 and leads-rows/06. Breaks W2 and W4.
 
 **Cost.** Files with `BST`, `CST`, `IST` or `PST` need offsets.
 
-**Tried and failed.** Refusing every `yy` would refuse most files that have it, which are of this century. A file whose dates all lie between 1900 and 1939 is still read a century late unless its pattern says so.
+**Tried and failed.** Refusing every `yy` would refuse most files that have it, which are of this century. A file whose dates all lie between 1900 and 1939 was still read a century late, which [a later fix](short-year-read-a-century-late.md) narrowed.

@@ -12,4 +12,4 @@ Fixed. Breaks W3.
 
 **Test.** `WholeFileTest.aNewTablesOnlyColumnIsNotTakenForATitle` and `QueryTest.oneColumnWithOtherSeparatorsMakesTheSameTable`.
 
-**Cost.** A file with such a title and only columns of text needs `--type` to create a table. Spreadsheets fill their titles' rows with separators, and are not affected. One column whose first value looks like a header and whose others have a number in the same place, such as `x;n/a` and `y;2`, still reads as a titled table.
+**Cost.** A file with such a title and only columns of text needs `--type` to create a table. Spreadsheets fill their titles' rows with separators, and are not affected. One column whose first value looks like a header and whose others have a number in the same place, such as `x;n/a` and `y;2`, read as a titled table, until [a later fix](data-row-became-the-header.md).

@@ -14,4 +14,4 @@ Fixed. Listed as rows/04. Breaks W1 and W2.
 
 **Cost.** A title is refused where it could be a row, as above a single column of text.
 
-**Tried and failed.** Refusing every row that fits would refuse a spreadsheet's padded title above columns of text. So up to four rows with only their first cell filled, in a column of text, still count as titles, and are reported.
+**Tried and failed.** Refusing every row that fits would refuse a spreadsheet's padded title above columns of text. So up to four rows with only their first cell filled, in a column of text, counted as titles, until [a later fix](rows-taken-for-titles-and-padding.md).

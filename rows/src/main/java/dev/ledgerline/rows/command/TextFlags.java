@@ -53,12 +53,18 @@ final class TextFlags {
     private CsvOptions.Doubtful repeatedHeaders = CsvOptions.DEFAULTS.repeatedHeaders();
 
     @Option(
+            names = "--title-rows",
+            paramLabel = "N",
+            description = "Up to N rows with text above a CSV file's header are titles, even if they could be data.")
+    private int titleRows;
+
+    @Option(
             names = "--stored-types",
             description = "Read Parquet's durations and extension types as the bare numbers or bytes that they store.")
     private boolean storedTypes;
 
     TextOptions options() {
-        CsvOptions csv = new CsvOptions(quotes, emptyRows, repeatedHeaders);
+        CsvOptions csv = new CsvOptions(quotes, emptyRows, repeatedHeaders, titleRows);
         return new TextOptions(
                 encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, csv, storedTypes);
     }

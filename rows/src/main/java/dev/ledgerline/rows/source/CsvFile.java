@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile extends TextFile {
     private static final int SAMPLE_ROWS = 50;
     private static final int UNNAMED = -1;
+    private static final Pattern COMMENT = Pattern.compile("#|sep=");
 
     private final Function<String, Optional<Field>> find;
     private @Nullable CsvLayout layout;
 
     /** Whether the last reading found titles and no separator in any, so that the first may name the only column. */
     boolean mayBeOneColumn;
+
+    /** Whether they are comments, or an empty row sets them apart from the header. */
+    boolean hasMarkedTitles;
 
     /**
      * Reads nothing yet.
@@ -51,16 +56,21 @@ final class CsvFile extends TextFile {
 
     private void skipTitles(CsvReader rows) throws IOException {
         CsvHeader header = new CsvHeader(layout().header(), find, options);
-        titleRows = 0;
-        int loneTitles = 0;
-        for (int above = 0; above < layout().headerRow(); above++) {
+        List<List<@Nullable String>> above = sample(separator()).subList(0, layout().headerRow());
+        List<Long> filled = above.stream().map(CsvLayout::filled).toList();
+        titleRows = filled.size() - Collections.frequency(filled, 0L);
+        int titles = 0;
+        for (int i = 0; i < above.size(); i++) {
             next(rows);
-            List<@Nullable String> row = rows.cells();
-            header.requireTitle(row);
-            titleRows += CsvLayout.filled(row) > 0 ? 1 : 0;
-            loneTitles += row.size() == 1 ? (int) CsvLayout.filled(row) : 0;
+            if (filled.get(i) > 0 && ++titles > options.csv().titleRows()) {
+                header.requireTitle(rows.cells(), i < filled.lastIndexOf(0L), titleRows);
+            }
         }
-        mayBeOneColumn = titleRows > 0 && loneTitles == titleRows;
+        mayBeOneColumn = titleRows > options.csv().titleRows()
+                && above.stream().allMatch(row -> row.size() == 1 || CsvLayout.filled(row) == 0);
+        hasMarkedTitles = filled.lastIndexOf(0L) == filled.size() - 1
+                || above.stream().allMatch(row -> COMMENT.matcher(String.valueOf(row.get(0)))
+                        .lookingAt());
     }
 
     private boolean next(CsvReader rows) throws IOException {
@@ -121,9 +131,6 @@ final class CsvFile extends TextFile {
         /** What {@code ""} stands for. A writer that quotes everything quotes missing values too. */
         private final Cells.Blank quotedBlank;
 
-        /** The first of the blank lines under a single name that no row has followed yet, or 0. */
-        private long blankLine;
-
         /** @param rows at the header */
         Body(CsvReader rows, Cells cells) throws IOException {
             this.rows = rows;
@@ -143,7 +150,7 @@ final class CsvFile extends TextFile {
             Doubtful chosen = options.csv().emptyRows();
             emptyRows = chosen != Doubtful.REFUSE
                     ? chosen
-                    : isAboveNulls ? Doubtful.KEEP : header.requiresValue() ? Doubtful.SKIP : chosen;
+                    : isAboveNulls ? Doubtful.KEEP : header.requiresValue(0) ? Doubtful.SKIP : chosen;
         }
 
         /** Tells {@code query} from a writer that quotes everything, where their headers are alike. */
@@ -172,10 +179,6 @@ final class CsvFile extends TextFile {
                 }
                 List<@Nullable String> row = rows.cells();
                 if (isEmpty(row) ? keepsEmpty(row) : isData(row)) {
-                    if (blankLine > 0) {
-                        line = blankLine;
-                        throw mayBeNulls();
-                    }
                     pass(row);
                 } else if (row.size() > 1 || columns.length == 1) {
                     skippedRows++;
@@ -206,11 +209,7 @@ final class CsvFile extends TextFile {
                 return false;
             }
             if (emptyRows == Doubtful.REFUSE) {
-                if (row.size() > 1) {
-                    throw mayBeNulls();
-                }
-                // Blank lines at the end of a file are no rows, however many columns it has.
-                blankLine = blankLine > 0 ? blankLine : line;
+                throw mayBeNulls();
             }
             return emptyRows == Doubtful.KEEP;
         }

@@ -39,17 +39,22 @@ final class CsvHeader {
                 new NumberText(options), new TimeText(options.dateFormat()), Set.of(DecimalMark.values()));
     }
 
-    /** Refuses a row above the header that may be data, as after sorting a file or joining two. */
-    void requireTitle(List<@Nullable String> row) {
+    /**
+     * Refuses a row above the header that may be data, as after sorting a file or joining two.
+     *
+     * @param isSetApart whether an empty row lies between it and the header
+     * @param titles how many rows with text lie above the header
+     */
+    void requireTitle(List<@Nullable String> row, boolean isSetApart, int titles) {
         long filled = CsvLayout.filled(row);
         boolean isCrowded = filled > 2 && 2 * filled > columns.size();
-        if (isCrowded || (filled > 0 && row.size() >= names.size() && mayBeData(row, filled))) {
-            throw new BadValue(
-                    "this row lies above the header. Move the header to the top, or remove the row if it is a title.");
+        if (isCrowded || (filled > 0 && row.size() >= names.size() && mayBeData(row, filled, isSetApart))) {
+            throw new BadValue("this row lies above the header. Move the header to the top, or pass --title-rows "
+                    + titles + " if the rows above it are titles.");
         }
     }
 
-    private boolean mayBeData(List<@Nullable String> row, long filled) {
+    private boolean mayBeData(List<@Nullable String> row, long filled, boolean isSetApart) {
         if (filled >= named && ++fullTitles > 1) {
             return true;
         }
@@ -66,7 +71,7 @@ final class CsvHeader {
                 isFirst = false;
             }
         }
-        return filled > 1 || named == 1 || ++loneTitles > MOST_LONE_TITLES;
+        return filled > 1 || named == 1 || (!isSetApart && !requiresValue(1)) || ++loneTitles > MOST_LONE_TITLES;
     }
 
     /** How many cells a row needs to reach the last name. */
@@ -106,9 +111,9 @@ final class CsvHeader {
         return true;
     }
 
-    /** Whether a row of nulls could not be stored. */
-    boolean requiresValue() {
-        return columns.stream().flatMap(Optional::stream).anyMatch(column -> !column.nullable());
+    /** Whether a row with only nulls from this position on could not be stored. */
+    boolean requiresValue(int from) {
+        return columns.stream().skip(from).flatMap(Optional::stream).anyMatch(column -> !column.nullable());
     }
 
     /** Whether no column is known to have a type without an empty value. */

@@ -5,7 +5,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.source.TimeText.Moment;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
+import java.time.Year;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -53,9 +55,6 @@ final class DatePattern {
             Map.entry("MDT", "-06:00"),
             Map.entry("PDT", "-07:00"));
 
-    /** After this, two digits as likely mean the century before. */
-    private static final int LAST_SHORT_YEAR = 2039;
-
     /** No two of its fields are equal, so a pattern that mistakes one for another cannot read it back. */
     private static final ZonedDateTime PROBE = ZonedDateTime.of(2026, 11, 23, 17, 45, 0, 0, ZoneId.of("UTC"));
 
@@ -96,12 +95,17 @@ final class DatePattern {
                 hasZoneName = true;
                 plain.append("VV");
             } else {
-                lastYear = run.matches("yy|uu") ? LAST_SHORT_YEAR : lastYear;
+                lastYear = run.matches("yy|uu") ? lastShortYear() : lastYear;
                 firstYear = run.matches("y|u|yyy|uuu") ? 1000 : firstYear;
                 plain.append(token.group());
             }
         }
         return builder.appendPattern(plain.toString());
+    }
+
+    /** Up to next year, every convention takes two digits for this century. Later ones may mean a past date. */
+    private static int lastShortYear() {
+        return Year.now(ZoneOffset.UTC).getValue() + 1;
     }
 
     private void requireReadsBack() {

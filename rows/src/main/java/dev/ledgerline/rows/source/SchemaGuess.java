@@ -43,7 +43,7 @@ final class SchemaGuess implements Cells {
         first.read(schema);
         List<String> names = List.copyOf(schema.names);
         if (first instanceof CsvFile csv && csv.mayBeOneColumn) {
-            schema.requireEvidentHeader(chosen);
+            schema.requireEvidentHeader(chosen, csv.hasMarkedTitles);
         }
         for (TextFile later : files.subList(1, files.size())) {
             schema.file = later;
@@ -94,12 +94,12 @@ final class SchemaGuess implements Cells {
                 .toList();
     }
 
-    /** A header shows in a name above numbers or dates, or in the user's naming one of its columns. */
-    private void requireEvidentHeader(Map<String, DataType> chosen) {
+    /** A header shows in a name between marked titles and numbers or dates, or in the user's naming one of its columns. */
+    private void requireEvidentHeader(Map<String, DataType> chosen, boolean hasMarkedTitles) {
         if (names.stream().anyMatch(chosen::containsKey)) {
             return;
         }
-        for (int i = 0; i < names.size(); i++) {
+        for (int i = 0; hasMarkedTitles && i < names.size(); i++) {
             DataType type = guesses.get(i).type();
             if (type != null
                     && type != DataType.Primitive.STRING
@@ -109,8 +109,8 @@ final class SchemaGuess implements Cells {
         }
         throw LedgerlineException.badRequest(
                 ("%s: the first line may be a title above the columns '%s', or the name of the only column. If it is a"
-                                + " title, remove it or pass %s. If it is a name, quote the values, or create the table first.")
-                        .formatted(file.path, String.join("', '", names), typeOption(names.get(0))));
+                                + " title, remove it or pass --title-rows %s. If it is a name, quote the values, or create the table first.")
+                        .formatted(file.path, String.join("', '", names), file.titleRows));
     }
 
     private LedgerlineException refusal(String name, BadValue complaint) {

@@ -117,9 +117,9 @@ class CsvRoundTripTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            id long             | "id"~"1"~~              | (1,)
-            id string           | "id"~"1"~~              | (1,)
-            id long             | id~1~~~                 | (1,)
+            id long             | "id"~"1"~               | (1,)
+            id string           | "id"~"1"~               | (1,)
+            id long             | id~1~                   | (1,)
             id long             | "id"~1~~2~              | (1,) (2,) (NULL,)
             id long             | "id"~1~"id"~2~          | (1,) (2,)
             id string           | "id"~""~"x"~            | (NULL,) (x,)

@@ -21,6 +21,8 @@ import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Year;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,8 @@ class WholeFileTest {
             a string; b string               | MSKU1,x~a,b              | above the header
             a long; b long; c long; d long   | 1,,,~a,b,c,d             | above the header
             a date; b string                 | 1/2/26,x~2/2/26,y~a,b    | above the header
+            a string; b string               | A17,~B20,~a,b~d31,late   | --title-rows 2
+            a string; b long                 | Report,~,~A17,~a,b~d31,1 | line 3: this row lies above the header
             a string; b string               | A,~B,~C,~D,~E,~a,b       | above the header
             a string; b string               | a,b~1,x~b,a~y,2          | the header in another order
             a string; b string               | a,b~1,x~^2,y             | starts with a byte order mark
@@ -264,14 +268,22 @@ class WholeFileTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"email~a@x;b@x~c@x;d@x", "name~~Doe, Jane~Roe, Ann", "tags~red~a|b~c|d", "x~A;true~B;false"})
+            strings = {
+                "email~a@x;b@x~c@x;d@x",
+                "name~~Doe, Jane~Roe, Ann",
+                "tags~red~a|b~c|d",
+                "x~A;true~B;false",
+                "dock~OSL;unknown~HAM;12~RIX;7"
+            })
     void aNewTablesOnlyColumnIsNotTakenForATitle(String text) {
         assertThatThrownBy(() -> namesIn(text, Map.of())).hasMessageContaining("or the name of the only column");
     }
 
     @Test
     void aNewTablesTitleIsSkippedWhereTheHeaderIsEvident() throws IOException {
-        assertThat(namesIn("Shipments~a;b~x;1", Map.of())).containsExactly("a", "b");
+        assertThat(namesIn("Shipments~~a;b~x;1", Map.of())).containsExactly("a", "b");
+        assertThat(namesIn("sep=;~a;b~x;1", Map.of())).containsExactly("a", "b");
+        assertThat(namesIn("# Shipments~a;b~x;1", Map.of())).containsExactly("a", "b");
         assertThat(namesIn("Shipments;~a;b~x;y", Map.of())).containsExactly("a", "b");
         assertThat(namesIn("Shipments~a;b~x;y", Map.of("a", Primitive.STRING))).containsExactly("a", "b");
         assertThat(read("email string", file("email~a@x;b@x~c@x;d@x"), TextOptions.DEFAULTS))
@@ -295,8 +307,8 @@ class WholeFileTest {
 
     @Test
     void aLineOfSpacesIsAnEmptyRowUnlessTheOnlyColumnIsText() throws IOException {
-        assertThat(read("a long", file("a~1~2~   "), TextOptions.DEFAULTS)).containsExactly("(1,)", "(2,)");
-        assertThat(read("a long", file("\"a\"~\"1\"~\"\"~ ~"), TextOptions.DEFAULTS))
+        assertThat(read("a long", file("a~1~2~   "), doubtful(Doubtful.SKIP))).containsExactly("(1,)", "(2,)");
+        assertThat(read("a long", file("\"a\"~\"1\"~\"\"~ ~"), doubtful(Doubtful.SKIP)))
                 .containsExactly("(1,)", "(NULL,)");
         assertThat(read("a string", file("a~x~   ~y"), TextOptions.DEFAULTS)).hasSize(3);
     }
@@ -305,6 +317,22 @@ class WholeFileTest {
     void aCellWithTwoLinesMayStandBeforeATrailingTab() throws IOException {
         assertThat(read("a long; b string", file("a→b→~1→\"two~lines\"→"), TextOptions.DEFAULTS))
                 .containsExactly("(1, two\nlines)");
+    }
+
+    @Test
+    void aBlankLineAtTheEndOfTheOnlyColumnMayBeANull() throws IOException {
+        assertThatThrownBy(() -> read("a long", file("a~1~2~~"), TextOptions.DEFAULTS))
+                .hasMessageContainingAll("line 4", "--empty-rows keep");
+        assertThat(read("a long", file("a~1~2~~"), doubtful(Doubtful.KEEP))).hasSize(3);
+        assertThat(read("a long", file("a~1~2~"), TextOptions.DEFAULTS)).hasSize(2);
+    }
+
+    @Test
+    void aShortYearThatWouldLieFarAheadNeedsItsCentury() throws IOException {
+        Path file = file("a~17/05/%02d".formatted((Year.now(ZoneOffset.UTC).getValue() + 3) % 100));
+
+        assertThatThrownBy(() -> read("a date", file, new TextOptions(null, "dd/MM/yy", false, null)))
+                .hasMessageContaining("does not show its century");
     }
 
     private static TextOptions doubtful(Doubtful action) {
