@@ -266,6 +266,17 @@ class TableTest(rig.Cluster):
         file.unlink()
         self.assertRaisesRegex(ledgerline.CorruptError, "missing", scan.to_table)
 
+    def test_a_file_with_a_column_under_a_former_name_is_refused(self) -> None:
+        table = self.new_table(pa.schema([("box", pa.struct([("w", pa.int64())])), ("kg", pa.int64())]))
+        self.http("PATCH", table.name, {"changeColumns": {"rename": {"kg": "net"}}})
+        file = self.location(table) / "own.parquet"
+        file.parent.mkdir(exist_ok=True)
+        pq.write_table(pa.table({"net": [7]}), file)
+        self.http("POST", f"{table.name}/commits", {"add": {"path": file.name, "size": file.stat().st_size}})
+        for old, new in (("net", "tare"), ("tare", "kg")):
+            self.http("PATCH", table.name, {"changeColumns": {"rename": {old: new}}})
+            self.assertRaisesRegex(ledgerline.BadRequestError, "files hold as 'kg'", table.scan().to_table)
+
     def test_changed_columns_keep_their_own_values(self) -> None:
         types = {"a": "integer", "b": "float", "note": "string"}
         self.http("PUT", "changed", {"schema": [{"name": name, "type": kind} for name, kind in types.items()]})

@@ -24,6 +24,8 @@ _SCALARS = {
     "string": pa.string(),
     "binary": pa.binary(),
 }
+_SEVERAL = -1
+"""The owner of a former name that several leaves have given up."""
 _MADE_UP_IDS = 1 << 30
 
 
@@ -37,8 +39,8 @@ class Column:
     nullable: bool
     children: list["Column"] = field(default_factory=list)
     id: int = 0
-    name_is_unstored: bool = False
-    """Whether it shows a name under which the table's files have never held anything."""
+    unstored_names: set[str] = field(default_factory=set)
+    """In lower case, the names that it shows or has shown, and under which the table's files never held anything."""
 
     def arrow_type(self, *, stored: bool = False) -> pa.DataType:
         fields = [child.arrow_field(stored=stored) for child in self.children]
@@ -72,9 +74,20 @@ def columns_of(definition: dict[str, Any]) -> list[Column]:
     if history and not history["cameWithMapping"]:
         stored = {each["physicalName"].lower() for each in history["dropped"] if each["parentId"] == 0}
         stored |= {column.physical_name.lower() for column in columns}
+        keys = iter(definition["fieldIds"]["statisticsKeys"])
         for column in columns:
-            column.name_is_unstored = column.name.lower() not in stored
+            shown = {column.name.lower()}
+            for depth in _leaf_depths(column):
+                owners = (next(keys), _SEVERAL)
+                shown |= {name.rsplit(".", depth)[0] for name, key in history["formerNames"].items() if key in owners}
+            column.unstored_names = shown - stored
     return columns
+
+
+def _leaf_depths(column: Column) -> list[int]:
+    if column.kind != "struct":
+        return [0]
+    return [depth + 1 for child in column.children for depth in _leaf_depths(child)]
 
 
 def arrow_schema(columns: Sequence[Column], *, stored: bool = False) -> pa.Schema:

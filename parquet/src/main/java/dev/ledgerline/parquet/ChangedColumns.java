@@ -5,6 +5,7 @@ import dev.ledgerline.api.schema.ColumnHistory;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldNode;
+import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -22,9 +23,9 @@ import java.util.stream.Stream;
  * What a table's drops and renames mean for the columns that its data files hold.
  *
  * @param dropped the paths in files of the dropped fields, in lower case
- * @param shownNames by physical name, the names that columns show and under which the table has never stored anything
+ * @param shownNames by physical name, the names that columns show or have shown, and under which the table has never stored anything
  */
-public record ChangedColumns(Set<List<String>> dropped, Map<String, String> shownNames) implements Serializable {
+public record ChangedColumns(Set<List<String>> dropped, Map<String, List<String>> shownNames) implements Serializable {
     public static ChangedColumns of(TableDefinition table) {
         ChangedColumns changed = new ChangedColumns(new HashSet<>(), new HashMap<>());
         if (table.revision() == 0) {
@@ -34,11 +35,34 @@ public record ChangedColumns(Set<List<String>> dropped, Map<String, String> show
         if (!table.cameWithMapping()) {
             Set<List<String>> stored = new HashSet<>(changed.dropped);
             table.schema().forEach(column -> stored.add(below(List.of(), column.physicalName())));
-            table.schema().stream()
-                    .filter(column -> !stored.contains(below(List.of(), column.name())))
-                    .forEach(column -> changed.shownNames.put(column.physicalName(), column.name()));
+            Map<String, Set<String>> former = formerNames(table);
+            for (Field column : table.schema()) {
+                List<String> unstored = Stream.concat(
+                                Stream.of(column.name()), former.getOrDefault(column.name(), Set.of()).stream())
+                        .filter(name -> !stored.contains(below(List.of(), name)))
+                        .distinct()
+                        .toList();
+                if (!unstored.isEmpty()) {
+                    changed.shownNames.put(column.physicalName(), unstored);
+                }
+            }
         }
         return changed;
+    }
+
+    /** By each column's name. One that several have given up may have been any column's. */
+    private static Map<String, Set<String>> formerNames(TableDefinition table) {
+        Map<String, Set<String>> former = new HashMap<>();
+        for (Leaf leaf : table.leaves()) {
+            table.history().formerNames().forEach((dotted, key) -> {
+                if (key == leaf.ordinal() || key == ColumnHistory.SEVERAL) {
+                    former.computeIfAbsent(leaf.path().get(0), column -> new HashSet<>())
+                            .add(dotted.replaceFirst(
+                                    "(\\.[^.]*){" + (leaf.path().size() - 1) + "}$", ""));
+                }
+            });
+        }
+        return former;
     }
 
     private void collect(ColumnHistory history, List<FieldNode> fields, int parentId, List<String> path) {
@@ -85,9 +109,10 @@ public record ChangedColumns(Set<List<String>> dropped, Map<String, String> show
      * result is the rest of a sentence that starts with the file.
      */
     Optional<String> misnaming(StoredSchema file, String physicalName) {
-        return Optional.ofNullable(shownNames.get(physicalName))
+        return shownNames.getOrDefault(physicalName, List.of()).stream()
                 .filter(shown -> file.column(shown).isPresent()
                         && file.column(physicalName).isEmpty())
+                .findFirst()
                 .map(shown -> "has a column '%s', which the table's files hold as '%s'".formatted(shown, physicalName));
     }
 

@@ -19,6 +19,7 @@ import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.parquet.StoredSchema;
+import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.rewrite.Rewrites;
@@ -173,6 +174,34 @@ class ChangedColumnsTest {
                         assertThatThrownBy(() -> alter(change)).hasMessageContaining(cause));
 
         assertThat(table.describe().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aFileThatHasAColumnUnderAFormerNameIsRefusedAndNotReadAsNull() {
+        alter(renaming("a", "c"));
+        cluster.putParquet("t", "own.parquet", "SELECT 4 AS id, 'c4' AS c");
+        cluster.commit("t", "own.parquet", null);
+
+        for (ColumnChanges change :
+                List.of(renaming("c", "d"), renaming("d", "a"), renaming("b", "c"), renaming("c", "e"))) {
+            alter(change);
+            assertThatThrownBy(() -> cluster.select("SELECT * FROM t")).hasMessageContaining("files hold as 'a'");
+        }
+        table.alter(new TableChange(List.of(Field.of("c", Primitive.STRING)), null));
+        assertThatThrownBy(() -> cluster.select("SELECT * FROM t")).hasMessageContaining("files hold as 'a'");
+    }
+
+    @Test
+    void aRemovedFileWithADroppedColumnIsNotAppendedByTheNamesThatItStores() {
+        Path removed =
+                Path.of(table.describe().location(), cluster.livePaths("t").get(0));
+        alter(SWAP);
+        alter(dropping("kg"));
+        table.alter(new TableChange(List.of(Field.of("kg", Primitive.FLOAT)), null));
+        cluster.rows.delete("t", "true", RewriteOptions.DEFAULTS);
+
+        assertThatThrownBy(() -> cluster.rows.append("t", List.of(removed), AppendOptions.DEFAULTS))
+                .hasMessageContaining("under other names than it shows");
     }
 
     private void alter(ColumnChanges changes) {

@@ -31,7 +31,7 @@ public record ColumnHistory(
     /** The parent of a column. */
     public static final int TOP = 0;
 
-    static final int SEVERAL = -1;
+    public static final int SEVERAL = -1;
     static final ColumnHistory NONE = new ColumnHistory(0, false, 0, List.of(), Map.of(), List.of(), List.of());
 
     /** A dropped field, or anything inside one. */

@@ -40,6 +40,10 @@ final class StoredNames {
             }
         }
         siblings.forEach(field -> taken.add(field.physicalName()));
+        if (parentId == ColumnHistory.TOP) {
+            // A writer may have gone by a name that another column showed for a while.
+            history.formerNames().keySet().forEach(dotted -> taken.addAll(List.of(dotted, dotted.split("\\.", 2)[0])));
+        }
         String seed = tableId + (history.revision() == 0 ? "" : "@" + history.revision()) + "/";
         return added.stream()
                 .map(field -> field.hasMapping() || !(cameWithMapping || taken.contains(field.name()))

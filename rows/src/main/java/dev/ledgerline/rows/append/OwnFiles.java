@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.ColumnHistory;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.client.DataFile;
@@ -53,7 +54,9 @@ final class OwnFiles {
         if (renamed.isEmpty()) {
             return;
         }
-        Set<String> physical = setOf(fields.stream().map(Field::physicalName));
+        Set<String> physical = setOf(Stream.concat(
+                fields.stream().map(Field::physicalName),
+                info.definition().history().dropped().stream().map(ColumnHistory.Dropped::physicalName)));
         Map<String, Path> doubtful = new HashMap<>();
         for (Path file : files) {
             Set<String> names = setOf(
@@ -62,7 +65,7 @@ final class OwnFiles {
                     || names.stream().noneMatch(physical::contains)) {
                 continue;
             }
-            // What Ledgerline writes has every column, while an imported file may still have a dropped one.
+            // An imported file may have a column that was dropped before the table knew it.
             if ((info.root() != null && !pathsUnder(info.root(), file).isEmpty())
                     || (physical.containsAll(names)
                             && !pathsUnder(info.location(), file).isEmpty())) {

@@ -73,8 +73,8 @@ public final class FileScan {
     }
 
     public static String withFileNumbers(Engine engine, TableDefinition table, List<LocalFile> files) {
-        List<String> columns =
-                new ArrayList<>(ChangedColumns.of(table).shownNames().values());
+        List<String> columns = new ArrayList<>();
+        ChangedColumns.of(table).shownNames().values().forEach(columns::addAll);
         table.schema().forEach(column -> columns.add(column.physicalName()));
         return new FileScan(engine, table, files, ParquetGroup.reading(engine, LocalFile.open(files), REMEDY, columns))
                 .numberedRows();
