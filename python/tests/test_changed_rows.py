@@ -43,3 +43,10 @@ class ChangedRowsTest(rig.Cluster):
             )
             self.assertEqual(table.changed_rows(table.version()).read_all().num_rows, 0)
             self.assertRaisesRegex(ledgerline.BadRequestError, "from 0 to", table.changed_rows, 99)
+
+    def test_the_sign_of_a_zero_is_a_change_and_that_of_a_nan_is_not(self) -> None:
+        rows = pa.table({"id": [1, 2], "kg": [-0.0, -float("nan")]})
+        table = self.new_table(rows.schema)
+        first = table.append(rows)
+        self.command("update", table.name, "--set", "kg = abs(kg)", "--where", "true")
+        self.assertEqual(table.changed_rows(first).read_all()["id"].to_pylist(), [1, 1])

@@ -121,7 +121,9 @@ def _without_shared(before: pa.Table, after: pa.Table) -> tuple[pa.Table, pa.Tab
 
 
 def _comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Arrow cannot group by nested values."""
+    """Arrow cannot group by nested values, and tells NaNs apart by their bits."""
+    if pa.types.is_floating(column.type):
+        return pc.if_else(pc.is_nan(column), pa.scalar(float("nan"), column.type), column)
     if not pa.types.is_nested(column.type):
         return column
     return pa.chunked_array([[repr(value) for value in chunk.to_pylist()] for chunk in column.chunks], pa.string())

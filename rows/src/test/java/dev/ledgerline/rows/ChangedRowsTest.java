@@ -8,6 +8,8 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.ColumnChanges;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -112,6 +114,49 @@ class ChangedRowsTest {
 
         assertThatThrownBy(() -> text(1, 2)).hasMessageContaining("old rows are not known");
         assertThatThrownBy(() -> text(3, 2)).hasMessageContaining("from 0 to 2");
+    }
+
+    @Test
+    void theSignOfAZeroIsAChangeAndThatOfANanIsNot() {
+        table = cluster.client.create(
+                "t",
+                Schemas.table("id long; kg double")
+                        .withColumns(List.of(Field.of("axles", new DataType.Array(DataType.Primitive.FLOAT, true)))));
+        cluster.append("t", "id,kg,axles\n1,1,[1]\n2,1,[1]\n3,1,[1]\n");
+        update("id = 1", "kg = '-0.0'");
+        update("id = 2", "axles = ['-0.0'::FLOAT]");
+        update("id = 3", "kg = '-nan'");
+        update("true", "kg = abs(kg)");
+        update("id = 2", "axles = [0]");
+
+        assertThat(feed(4, 6))
+                .containsExactly(
+                        "1,-0.0,[1.0],update_preimage,5",
+                        "1,0.0,[1.0],update_postimage,5",
+                        "2,1.0,[-0.0],update_preimage,6",
+                        "2,1.0,[0.0],update_postimage,6");
+    }
+
+    @Test
+    void aFollowerGoesOnAtADeletionVector() {
+        create(true);
+        cluster.append("t", "id,n\n1,0\n2,0\n3,0\n");
+        StringWriter out = new StringWriter() {
+            @Override
+            public void flush() {
+                if (toString().contains(",delete,")) {
+                    table.alter(TableChange.of(ColumnChanges.renaming(
+                            table.describe().schema().get(1).name(),
+                            "m" + getBuffer().length())));
+                } else {
+                    cluster.rows.delete("t", "id = 1", RewriteOptions.DEFAULTS);
+                }
+            }
+        };
+
+        assertThatThrownBy(() -> new PrintedFeed().print(cluster.client.table("t"), 0, null, RowFeed.Format.CSV, out))
+                .hasMessageContaining("columns have changed");
+        assertThat(out.toString()).contains("1,0,delete,2");
     }
 
     private void create(boolean vectors) {

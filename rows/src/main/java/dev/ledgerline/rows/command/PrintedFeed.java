@@ -21,7 +21,7 @@ public final class PrintedFeed implements RowFeed {
         long reached = first.version();
         rows.printUpTo(reached);
         while (to == null) {
-            reached = table.copyChanges(reached, null, WAIT, OutputStream.nullOutputStream());
+            reached = table.withDeletionVectors().copyChanges(reached, null, WAIT, OutputStream.nullOutputStream());
             rows.printUpTo(reached);
         }
     }

@@ -4,6 +4,8 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.FileChange;
 import dev.ledgerline.client.FileChanges;
@@ -132,12 +134,15 @@ public final class ChangedRows {
     }
 
     private String difference(Engine engine, FileChange change) {
-        String gains =
-                """
+        String gains = """
                 SELECT %1$s, sum(ledgerline$sign)::BIGINT AS ledgerline$gain
                 FROM (SELECT *, -1 AS ledgerline$sign FROM (%2$s) UNION ALL SELECT *, 1 FROM (%3$s))
-                GROUP BY ALL HAVING ledgerline$gain <> 0
-                """.formatted(Sql.names(info.schema()), scan(engine, change.before()), scan(engine, change.after()));
+                GROUP BY %4$s HAVING ledgerline$gain <> 0
+                """.formatted(
+                        Sql.names(info.schema()),
+                        scan(engine, change.before()),
+                        scan(engine, change.after()),
+                        Sql.list(info.schema(), ChangedRows::identity));
         String rows =
                 "SELECT *, ledgerline$gain > 0 AS %s, unnest(range(abs(ledgerline$gain))) AS ledgerline$copy FROM (%s)"
                         .formatted(IS_AFTER, gains);
@@ -152,6 +157,14 @@ public final class ChangedRows {
                 Sql.text(change.commit().time().toString()),
                 IS_AFTER,
                 rows);
+    }
+
+    /** What two values share if they are the same. In SQL the two zeros are equal, and in text two NaNs may differ. */
+    private static String identity(Field column) {
+        String name = Sql.name(column.name());
+        boolean mayHoldFloats =
+                !column.type().isScalar() || column.type() == Primitive.FLOAT || column.type() == Primitive.DOUBLE;
+        return mayHoldFloats ? "%1$s, replace(%1$s::VARCHAR, '-nan', 'nan')".formatted(name) : name;
     }
 
     private static String type(boolean isUpdate) {
