@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.client.DataFile;
@@ -59,7 +60,8 @@ final class PlannedFiles {
             try (Plan plan = table.merge(merge.id()).task(task, false)) {
                 plan.forEach(file -> hashes.add(file.path().hashCode()));
             } catch (LedgerlineException e) {
-                if (Sweep.isOpen(table, merge.id())) {
+                // A merge whose columns have changed gets a conflict here, and can never commit.
+                if (e.code() != ErrorCode.CONFLICT && Sweep.isOpen(table, merge.id())) {
                     throw e;
                 }
                 return new RoaringBitmap();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
@@ -51,5 +53,12 @@ class PlannedFilesTest {
         table.merge(merge.id()).abandon();
 
         assertThat(new PlannedFiles(table).hashesOf(merge).toArray()).isEmpty();
+    }
+
+    @Test
+    void aMergeThatAChangedColumnKeepsFromCommittingHasPlannedNothing() {
+        table.alter(TableChange.of(ColumnChanges.renaming("id", "code")));
+
+        assertThat(new PlannedFiles(table).without(files)).isEqualTo(files);
     }
 }
