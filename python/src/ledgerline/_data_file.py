@@ -68,11 +68,11 @@ def _fetch(file: DataFile, folder: str, name: str) -> pa.Buffer:
 
 def _require_stored_names(content: pa.Buffer, columns: Sequence[Column]) -> None:
     """The values of a writer that went by a renamed column's new name would be read as null."""
-    if renamed := [column for column in columns if column.name_is_unstored]:
+    if renamed := [column for column in columns if column.unstored_names]:
         names = {name.lower() for name in pq.read_schema(pa.BufferReader(content)).names}
         for column in renamed:
-            if column.name.lower() in names and column.physical_name.lower() not in names:
-                raise SchemaError(f"It has '{column.name}', which the table's files hold as '{column.physical_name}'.")
+            if (shown := column.unstored_names & names) and column.physical_name.lower() not in names:
+                raise SchemaError(f"It has '{min(shown)}', which the table's files hold as '{column.physical_name}'.")
 
 
 def _decode(content: pa.Buffer, wanted: set[str]) -> pa.Table:

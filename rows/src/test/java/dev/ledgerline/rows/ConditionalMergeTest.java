@@ -13,6 +13,7 @@ import dev.ledgerline.rows.rewrite.RewriteReport;
 import dev.ledgerline.rows.source.TextOptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,56 @@ class ConditionalMergeTest {
                 .hasMessageContaining(cause);
 
         assertThat(cluster.storedPaths("t")).isEqualTo(before);
+    }
+
+    @Test
+    void textThatOnlyTheSourceHasTellsTheNewestRowOnlyInAFormThatSorts() {
+        MergeClauses byStamp = UPSERT.withNewestBy(List.of("stamp"));
+        String feed =
+                "{\"id\":1,\"source\":\"old\",\"stamp\":\"%1$s\"}{\"id\":1,\"source\":\"%2$s\",\"stamp\":\"%2$s\"}";
+        Map.of(
+                        "31-JAN-26", "01-FEB-26",
+                        "28FEB2026", "01DEC2026",
+                        "Wed, 07 Jan 2026 10:00:00 GMT", "Thu, 08 Jan 2026 10:00:00 GMT",
+                        "2026-01-07 10:00:00 UTC", "2026-01-07 09:00:00 PST",
+                        "9.50", "10.5",
+                        "-2", "-1",
+                        "12/2025", "01/2026",
+                        "Q4 2025", "Q1 2026",
+                        "January", "February")
+                .forEach((older, newer) -> assertThatThrownBy(() -> merge(feed.formatted(older, newer), byStamp), older)
+                        .hasMessageContaining("is newer"));
+        Map.of(
+                        "0009", "0010",
+                        "v1", "v2",
+                        "09.50", "10.50",
+                        "2025-Q4", "2026-Q1",
+                        "0/16B3748", "0/16C0000",
+                        "01ARZ3NDEKTSV4RRFFQ69G5FAV", "01BX5ZZKBKACTAV9WEVGEMMVRZ")
+                .forEach((older, newer) -> {
+                    merge(feed.formatted(older, newer), byStamp);
+                    assertThat(cluster.select("SELECT id FROM t WHERE source = '" + newer + "'"))
+                            .hasSize(1);
+                });
+    }
+
+    @Test
+    void aFeedsOwnFieldIsNotTakenForTheColumnThatLacksItsUnderscores() {
+        MergeClauses byOwn = UPSERT.withNewestBy(List.of("__source"));
+
+        assertThatThrownBy(() -> merge("id,seen,__source\n1,3,3\n1,10,10\n", byOwn))
+                .hasMessageContaining("may be the table's column 'source'");
+        merge("id,source,__source\n1,old,3\n1,new,10\n", byOwn.withUpdateIf("source.__source > 5"));
+
+        assertThat(rows()).contains("(1, 10, new)");
+    }
+
+    @Test
+    void blankLinesInAListOfKeysMatterOnlyToAMergeThatInserts() {
+        assertThatThrownBy(() -> merge("id\n3\n\n", UPSERT)).hasMessageContaining("--empty-rows");
+        assertThat(merge("id\n3\n\n4\n\n", UPSERT.withDeleteIf(ALWAYS).withInsertIf(NEVER))
+                        .deletedRows())
+                .isEqualTo(2);
     }
 
     private RewriteReport merge(String text, MergeClauses clauses) {

@@ -39,7 +39,17 @@ public final class Introspection {
 
     /** The optimised logical plan; empty if the query does not bind or DuckDB cannot write its plan down. */
     public static Optional<JsonNode> plan(Engine engine, String sql) {
-        JsonNode tree = tree(engine, "json_serialize_plan(?::VARCHAR, optimize := true, skip_null := true)", sql);
+        return planOf(engine, sql, true);
+    }
+
+    /** Like {@link #plan}, but before any constant is folded, and with each expression's place in the text. */
+    public static Optional<JsonNode> boundPlan(Engine engine, String sql) {
+        return planOf(engine, sql, false);
+    }
+
+    private static Optional<JsonNode> planOf(Engine engine, String sql, boolean optimised) {
+        JsonNode tree = tree(
+                engine, "json_serialize_plan(?::VARCHAR, optimize := %s, skip_null := true)".formatted(optimised), sql);
         return Optional.ofNullable(tree.path("plans").get(0));
     }
 

@@ -35,7 +35,6 @@ public final class Query implements AutoCloseable {
         // One transaction, so that now() is the same instant when files are chosen and when rows are.
         engine.execute("BEGIN");
         TableReferences references = TableReferences.of(engine, text, at, client);
-        sql = references.sql();
         Map<String, TableInfo> infos = new HashMap<>();
         Map<String, TableDefinition> definitions = new HashMap<>();
         references.views().forEach((view, reference) -> {
@@ -43,6 +42,9 @@ public final class Query implements AutoCloseable {
             infos.put(view, info);
             definitions.put(view, info.definition());
         });
+        definitions.forEach((view, table) -> createView(view, FileScan.of(engine, table, List.of())));
+        sql = ExactLiterals.of(engine, "", references.sql());
+        definitions.keySet().forEach(view -> engine.execute("DROP VIEW " + Sql.name(view)));
         uses = Pushdown.uses(engine, sql, definitions);
         references
                 .views()

@@ -37,6 +37,15 @@ record MergeConditions(RowExpression delete, RowExpression update, RowExpression
                         .formatted(
                                 rows, FileScan.of(engine, table, List.of()), delete.sql(), update.sql(), insert.sql()),
                 (name, type) -> name);
+        exact(engine, table, rows);
+    }
+
+    /** With exact literals, which depend on the types of both sides. */
+    MergeConditions exact(Engine engine, TableDefinition table, String rows) {
+        String source = "FROM " + rows + " AS source";
+        String both = "%s, (%s) AS target".formatted(source, FileScan.of(engine, table, List.of()));
+        return new MergeConditions(
+                delete.exact(engine, both), update.exact(engine, both), insert.exact(engine, source));
     }
 
     private Stream<RowExpression> all() {

@@ -39,6 +39,7 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
                 Stream.concat(newestBy.stream(), inConditions.stream()).toList());
         Source source = Source.readChanges(engine, shape, List.of(file), text, keys);
         List<Field> columns = source.columns().isEmpty() ? keys : source.columns();
+        requireOneMeaning(table, columns, file);
         String rows = source.run(select -> engine.keep("SELECT %s, %s, (row_number() OVER ())::INTEGER AS %s FROM (%s)"
                 .formatted(Sql.names(columns), GivenFields.MASK, UpsertRule.ROW_NUMBER, select)));
         if (engine.number("SELECT count(*) FROM " + rows) == 0) {
@@ -53,7 +54,7 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
             }
             if (column.type() == DataType.Primitive.STRING
                     && table.column(column.name()).isEmpty()) {
-                requireAligned(engine, rows, keys, column, file);
+                TextOrder.require(engine, rows, keys, order.subList(0, order.indexOf(column)), column, file);
             }
         }
         if (order.isEmpty()) {
@@ -65,24 +66,18 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
         return new MergeSource(rows, columns, false);
     }
 
-    /** Nobody has declared this column to be text, and as text 9 comes after 10. */
-    private static void requireAligned(Engine engine, String rows, List<Field> keys, Field column, Path file) {
-        String uneven =
-                ("SELECT left(arg_min(%1$s, length(%1$s)), 100), left(arg_max(%1$s, length(%1$s)), 100) FROM %2$s"
-                                + " WHERE %3$s AND regexp_matches(%1$s, '[0-9]') GROUP BY %4$s"
-                                + " HAVING min(length(%1$s)) < max(length(%1$s)) ORDER BY min(%5$s) LIMIT 1")
-                        .formatted(
-                                Sql.name(column.name()),
-                                rows,
-                                UpsertRule.hasNoNull(keys),
-                                Sql.names(keys),
-                                UpsertRule.ROW_NUMBER);
-        engine.forEachRow(uneven, row -> {
-            throw LedgerlineException.badRequest(
-                    ("%s: the column '%s' is text, so it cannot tell whether '%s' or '%s' is newer. Pad its values to one length,"
-                                    + " or write them as dates with times or as numbers without quotes. --zero-padded reads 007 and +7 as numbers.")
-                            .formatted(file, column.name(), row.getString(1), row.getString(2)));
-        });
+    /** A feed's own {@code __v} would otherwise fill the table's {@code v}, which the user may also have meant. */
+    private static void requireOneMeaning(TableDefinition table, List<Field> columns, Path file) {
+        for (Field own : columns) {
+            Source.find(table, own.name())
+                    .filter(column -> !columns.contains(column))
+                    .ifPresent(column -> {
+                        throw LedgerlineException.badRequest(
+                                ("%s: '%s' may be the table's column '%3$s', or a field that only the source has. If it is the"
+                                                + " column, call it '%3$s' in the options. Otherwise rename it in the file.")
+                                        .formatted(file, own.name(), column.name()));
+                    });
+        }
     }
 
     /** Also drops repeats of one row. */

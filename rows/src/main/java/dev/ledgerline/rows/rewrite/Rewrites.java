@@ -63,8 +63,12 @@ public final class Rewrites {
         try (Engine engine = Engine.open()) {
             Instant now = now();
             MergeConditions conditions = MergeConditions.of(engine, clauses, now);
+            // A row without a key matches nothing, so it counts only where it would be inserted.
+            TextOptions read = clauses.insertIf().equals(MergeClauses.NEVER)
+                    ? text.withCsv(text.csv().skippingEmptyRows())
+                    : text;
             MergeSource source = MergeSource.read(
-                    engine, definition, file, text, keys, clauses.newestBy(), conditions.sourceColumns());
+                    engine, definition, file, read, keys, clauses.newestBy(), conditions.sourceColumns());
             String rows = source.rows();
             // An empty file may lack the columns that the conditions name.
             MergeClauses applied = source.isEmpty() ? MergeClauses.UPSERT : clauses;

@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.query.ExactLiterals;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,11 @@ record RowExpression(String sql, JsonNode tree) {
         return new RowExpression(sql, tree);
     }
 
+    /** The same with {@link ExactLiterals}, given a {@code FROM} clause that has its columns. */
+    RowExpression exact(Engine engine, String from) {
+        return new RowExpression(ExactLiterals.of(engine, from + " SELECT ", sql), tree);
+    }
+
     /** Makes {@code now()} and its like mean this instant, whenever a task runs. */
     static void stopClock(Engine engine, Instant now) {
         Map.of(
@@ -41,7 +47,9 @@ record RowExpression(String sql, JsonNode tree) {
                         "transaction_timestamp", "",
                         "current_localtimestamp", "::TIMESTAMP",
                         "current_date", "::DATE",
-                        "today", "::DATE")
+                        "today", "::DATE",
+                        "get_current_time", "::TIMETZ",
+                        "current_localtime", "::TIMESTAMP::TIME")
                 .forEach((function, cast) -> engine.execute("CREATE OR REPLACE TEMP MACRO %s() AS %s::TIMESTAMPTZ%s"
                         .formatted(Sql.name(function), Sql.text(now.toString()), cast)));
     }

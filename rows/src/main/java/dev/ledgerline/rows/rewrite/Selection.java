@@ -23,7 +23,9 @@ final class Selection {
         this.tableName = tableName;
         this.table = table;
         RowExpression parsed = RowExpression.of(engine, where, "The condition");
-        condition = parsed.sql();
+        condition = parsed.exact(
+                        engine, "FROM (%s) AS %s".formatted(FileScan.of(engine, table, List.of()), Sql.name(tableName)))
+                .sql();
         seesWholeRow = parsed.hasPattern()
                 || parsed.tree()
                         .toString()

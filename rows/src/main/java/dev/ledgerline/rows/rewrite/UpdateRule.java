@@ -11,6 +11,7 @@ import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.query.ExactLiterals;
 import java.util.List;
 
 /** Sets fields of the rows for which a condition is true. */
@@ -84,7 +85,7 @@ final class UpdateRule implements RowRule {
             for (String type : engine.columnsOf("SELECT " + value + " " + noRows, (label, type) -> type)) {
                 requireKnownFields(Introspection.type(engine, type), field.type(), name);
             }
-            return Sql.cast(value, field.type());
+            return ExactLiterals.of(engine, noRows + " SELECT ", Sql.cast(value, field.type()));
         }
         List<Field> members = field.type() instanceof DataType.Struct struct ? struct.fields() : List.of();
         requireKnown(members, set, depth);

@@ -39,8 +39,8 @@ final class UpsertRule implements RowRule {
         this.engine = engine;
         this.table = table;
         this.work = work;
-        conditions = MergeConditions.of(engine, work.clauses(), work.now());
         source = "read_parquet(" + engine.fileList(List.of(sourceFile)) + ", hive_partitioning = false)";
+        conditions = MergeConditions.of(engine, work.clauses(), work.now()).exact(engine, table, source);
         sameKey = work.keys().stream()
                 .map(key -> "target.%1$s = source.%1$s".formatted(Sql.name(key)))
                 .collect(Collectors.joining(" AND "));

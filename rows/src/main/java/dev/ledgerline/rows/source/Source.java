@@ -126,7 +126,9 @@ public record Source(String select, List<Field> columns, Absences absences, List
     public static TableDefinition withColumnsOf(
             Engine engine, TableDefinition table, Path file, TextOptions options, List<String> names) {
         Predicate<String> isWanted = name -> names.stream().anyMatch(name::equalsIgnoreCase)
-                && find(table, name).isEmpty();
+                && find(table, name)
+                        .filter(column -> hasSameEnds(column.name(), name))
+                        .isEmpty();
         if (names.stream().noneMatch(isWanted)) {
             return table;
         }
@@ -137,6 +139,12 @@ public record Source(String select, List<Field> columns, Absences absences, List
                                 .filter(column -> isWanted.test(column.name()))
                                 .toList()
                         : SchemaGuess.ofSome(textFile(file, format, options, name -> find(table, name)), isWanted));
+    }
+
+    /** Feeds mark their own fields by underscores before or after a name. */
+    private static boolean hasSameEnds(String name, String other) {
+        String inside = "(?s)[^_](.*[^_])?";
+        return name.replaceFirst(inside, "x").equals(other.replaceFirst(inside, "x"));
     }
 
     /** The columns of a Parquet file. A text file has none. */
@@ -157,7 +165,7 @@ public record Source(String select, List<Field> columns, Absences absences, List
     }
 
     /** The column that a file means: {@code Shipment ID} is {@code shipment_id}, unless that could be another too. */
-    static Optional<Field> find(TableDefinition table, String name) {
+    public static Optional<Field> find(TableDefinition table, String name) {
         return table.column(name).or(() -> {
             String wanted = withoutGaps(name);
             List<Field> similar = table.schema().stream()

@@ -1,0 +1,66 @@
+package dev.ledgerline.rows.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Introspection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Binds a query that reads local CSV or JSON files, whose plan DuckDB cannot write down, over empty tables with their
+ * columns. All else keeps its place in the text.
+ */
+final class TextFileStandIns {
+    private static final Pattern READER = Pattern.compile("(?i)read_(csv|json|ndjson).*");
+    private static final String ENDING = "\\.(csv|tsv|jsonl?|ndjson)(\\.gz|\\.zst)?";
+    private static final Pattern FILE =
+            Pattern.compile("(?i)'([^']|'')*%1$s'|\"[^\"]*%1$s\"|\\w+%1$s\\b".formatted(ENDING));
+
+    private final Engine engine;
+    private final byte[] text;
+    private final List<String> tables = new ArrayList<>();
+
+    private TextFileStandIns(Engine engine, String sql) {
+        this.engine = engine;
+        text = sql.getBytes(UTF_8);
+    }
+
+    static Optional<JsonNode> boundPlan(Engine engine, String sql) {
+        TextFileStandIns standIns = new TextFileStandIns(engine, sql);
+        standIns.visit(Introspection.parse(engine, sql));
+        Optional<JsonNode> plan = Introspection.boundPlan(engine, new String(standIns.text, UTF_8));
+        standIns.tables.forEach(table -> engine.execute("DROP TABLE " + table));
+        return plan;
+    }
+
+    private void visit(JsonNode node) {
+        JsonNode function = node.path("function");
+        int start = node.path("query_location").asInt(-1);
+        if (READER.matcher(function.path("function_name").asText()).matches()) {
+            replace(
+                    function.path("query_location").asInt(),
+                    function.path("query_location_length").asInt());
+        } else if (node.path("type").asText().equals("BASE_TABLE") && start >= 0) {
+            Matcher file = FILE.matcher(new String(text, start, text.length - start, UTF_8));
+            if (file.lookingAt()) {
+                replace(start, file.group().getBytes(UTF_8).length);
+            }
+        } else {
+            node.forEach(this::visit);
+        }
+    }
+
+    private void replace(int start, int length) {
+        String table = "\"" + tables.size() + "$\"";
+        engine.execute("CREATE TABLE %s AS FROM %s LIMIT 0".formatted(table, new String(text, start, length, UTF_8)));
+        tables.add(table);
+        Arrays.fill(text, start, start + length, (byte) ' ');
+        System.arraycopy(table.getBytes(UTF_8), 0, text, start, table.length());
+    }
+}
