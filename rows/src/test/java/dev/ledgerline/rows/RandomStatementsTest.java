@@ -91,7 +91,7 @@ class RandomStatementsTest {
         table.vacuum(false, path -> {});
         // A killed worker's list of files that it never came to store is kept for an hour, in case it was only slow.
         assertThat(cluster.storedPaths("t"))
-                .filteredOn(path -> !path.matches("_staging/[^/]+/stored-[^/]+"))
+                .filteredOn(path -> !path.matches("_staging/([^/]+/stored|write)-[^/]+"))
                 .isEqualTo(cluster.livePaths("t"));
         assertThat(cluster.select("FROM t")).isEqualTo(Schemas.rows(model, "FROM t"));
     }

@@ -2,7 +2,9 @@ package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.Json;
 import dev.ledgerline.core.action.NoteNames;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -30,8 +32,17 @@ final class Staging {
     private final Store store;
     private final String prefix;
 
-    /** Objects that are garbage unless the merge's commit, which comes after {@code readVersion}, adds them. */
-    record Listing(String tableId, long readVersion, Instant time, List<String> paths) {}
+    /**
+     * Objects that are garbage unless the merge's commit, which comes after {@code readVersion}, adds them.
+     *
+     * @param writeNotes those that list them for vacuum; null in an earlier release's listing
+     */
+    record Listing(
+            String tableId,
+            long readVersion,
+            Instant time,
+            List<String> paths,
+            @Nullable List<String> writeNotes) {}
 
     Staging(Store store, String merge) {
         this.store = store;
@@ -42,10 +53,13 @@ final class Staging {
         return FOLDER + "source-" + UUID.randomUUID() + ".parquet";
     }
 
-    /** Lists objects for {@link Sweep}. A task does so before it stores them. */
+    /** Lists objects for {@link Sweep}, and for vacuum in case no command sweeps again. A task does so before it stores them. */
     void announce(String tableId, long readVersion, List<String> paths) {
         if (!paths.isEmpty()) {
-            put(LISTING + UUID.randomUUID(), Json.toBytes(new Listing(tableId, readVersion, Instant.now(), paths)));
+            List<String> writeNotes = new WriteNotes(store, Platform.system()).write(tableId, paths);
+            put(
+                    LISTING + UUID.randomUUID(),
+                    Json.toBytes(new Listing(tableId, readVersion, Instant.now(), paths, writeNotes)));
         }
     }
 

@@ -64,6 +64,8 @@ final class Sweep {
                             path -> garbage.contains(path) && !path.startsWith(Staging.FOLDER) && store.size(path) < 0);
             if (unfinished && listing.time().isAfter(recent)) {
                 notes.remove(note);
+            } else if (listing.writeNotes() != null) {
+                notes.addAll(listing.writeNotes());
             }
         });
         store.delete(List.copyOf(garbage));

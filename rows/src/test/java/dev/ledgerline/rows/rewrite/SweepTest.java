@@ -51,6 +51,7 @@ class SweepTest {
         assertThat(cluster.storedPaths("t"))
                 .satisfiesExactly(
                         list -> assertThat(list).startsWith(Staging.FOLDER + merge.id() + "/stored-"),
+                        note -> assertThat(note).startsWith(Staging.FOLDER + "write-"),
                         file -> assertThat(file).isEqualTo("lost"));
 
         merge.abandon();
@@ -95,11 +96,7 @@ class SweepTest {
         Sweep.run(table, store);
 
         assertThat(cluster.storedPaths("t")).contains("won", "lost");
-        for (String note : store.list("_staging/write-", "", 10)) {
-            store.create(note.replaceFirst("\\d{15}", "0".repeat(15)), ByteBuffer.wrap(store.read(note)));
-            store.delete(List.of(note));
-        }
-        table.vacuum(false, path -> {});
+        vacuumADayLater();
         assertThat(cluster.storedPaths("t")).containsExactly("won");
     }
 
@@ -151,7 +148,7 @@ class SweepTest {
     void earlierReleasesFindNoListToDeleteBy() {
         attempt(merge.id(), "won");
 
-        assertThat(store.list(Staging.FOLDER, "", 10))
+        assertThat(store.list(Staging.FOLDER + merge.id(), "", 10))
                 .singleElement()
                 .asString()
                 .doesNotContain("/files-");
@@ -175,5 +172,23 @@ class SweepTest {
                             () -> table.commit(Actions.of(List.of(DataFile.of(Staging.FOLDER + note, 1)), List.of())))
                     .hasMessageContaining("Ledgerline's own notes");
         }
+    }
+
+    @Test
+    void vacuumDeletesWhatAKilledCommandLeftIfNoOtherSweeps() {
+        attempt(merge.id(), "lost");
+        merge.abandon();
+
+        vacuumADayLater();
+
+        assertThat(cluster.storedPaths("t")).doesNotContain("lost");
+    }
+
+    private void vacuumADayLater() {
+        for (String note : store.list("_staging/write-", "", 10)) {
+            store.create(note.replaceFirst("\\d{15}", "0".repeat(15)), ByteBuffer.wrap(store.read(note)));
+            store.delete(List.of(note));
+        }
+        table.vacuum(false, path -> {});
     }
 }
