@@ -64,6 +64,9 @@ class ExactLiteralsTest {
         assertThat(select("id IN (FROM read_csv('%1$s')) AND id IN (SELECT r.id FROM '%1$s' r) AND half < 0.50000001"
                         .formatted(Files.writeString(folder.resolve("ids.csv"), "id\n2\n"))))
                 .hasSize(1);
+        String parquet = cluster.putParquet("target", "ids.parquet", "SELECT 2 AS id");
+        assertThat(select("id IN (FROM '%s') AND half < 0.50000001".formatted(parquet)))
+                .hasSize(1);
         assertThat(merge(condition).matchedRows()).isOne();
         update("n = if(half < 0.50000001, 5, 6)", condition);
         assertThat(select("n = 5")).hasSize(1);

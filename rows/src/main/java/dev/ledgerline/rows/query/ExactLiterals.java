@@ -37,7 +37,7 @@ public final class ExactLiterals {
     public static String of(Engine engine, String start, String sql) {
         ExactLiterals literals = new ExactLiterals();
         Introspection.boundPlan(engine, start + sql)
-                .or(() -> TextFileStandIns.boundPlan(engine, start + sql))
+                .or(() -> LocalFileStandIns.boundPlan(engine, start + sql))
                 .ifPresent(plan -> literals.visit(plan, false));
         byte[] bytes = (start + sql).getBytes(StandardCharsets.UTF_8);
         StringBuilder exact = new StringBuilder();

@@ -42,7 +42,7 @@ record MergeConditions(RowExpression delete, RowExpression update, RowExpression
 
     /** With exact literals, which depend on the types of both sides. */
     MergeConditions exact(Engine engine, TableDefinition table, String rows) {
-        String source = "FROM " + rows + " AS source";
+        String source = "FROM " + engine.keep("FROM " + rows + " LIMIT 0") + " AS source";
         String both = "%s, (%s) AS target".formatted(source, FileScan.of(engine, table, List.of()));
         return new MergeConditions(
                 delete.exact(engine, both), update.exact(engine, both), insert.exact(engine, source));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
+import dev.ledgerline.rows.duck.Sql;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,12 +14,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Binds a query that reads local CSV or JSON files, whose plan DuckDB cannot write down, over empty tables with their
+ * Binds a query that reads local files, whose plan DuckDB cannot write down, over empty tables with their
  * columns. All else keeps its place in the text.
  */
-final class TextFileStandIns {
-    private static final Pattern READER = Pattern.compile("(?i)read_(csv|json|ndjson).*");
-    private static final String ENDING = "\\.(csv|tsv|jsonl?|ndjson)(\\.gz|\\.zst)?";
+final class LocalFileStandIns {
+    private static final Pattern READER = Pattern.compile("(?i)read_.*|parquet_.*|sniff_csv|glob");
+    private static final String ENDING = "\\.(csv|tsv|jsonl?|ndjson|parquet)(\\.gz|\\.zst)?";
     private static final Pattern FILE =
             Pattern.compile("(?i)'([^']|'')*%1$s'|\"[^\"]*%1$s\"|\\w+%1$s\\b".formatted(ENDING));
 
@@ -26,13 +27,13 @@ final class TextFileStandIns {
     private final byte[] text;
     private final List<String> tables = new ArrayList<>();
 
-    private TextFileStandIns(Engine engine, String sql) {
+    private LocalFileStandIns(Engine engine, String sql) {
         this.engine = engine;
         text = sql.getBytes(UTF_8);
     }
 
     static Optional<JsonNode> boundPlan(Engine engine, String sql) {
-        TextFileStandIns standIns = new TextFileStandIns(engine, sql);
+        LocalFileStandIns standIns = new LocalFileStandIns(engine, sql);
         standIns.visit(Introspection.parse(engine, sql));
         Optional<JsonNode> plan = Introspection.boundPlan(engine, new String(standIns.text, UTF_8));
         standIns.tables.forEach(table -> engine.execute("DROP TABLE " + table));
@@ -40,27 +41,26 @@ final class TextFileStandIns {
     }
 
     private void visit(JsonNode node) {
-        JsonNode function = node.path("function");
         int start = node.path("query_location").asInt(-1);
-        if (READER.matcher(function.path("function_name").asText()).matches()) {
-            replace(
-                    function.path("query_location").asInt(),
-                    function.path("query_location_length").asInt());
+        if (READER.matcher(node.at("/function/function_name").asText()).matches()) {
+            String alias = node.path("alias").asText();
+            replace(start, node.path("query_location_length").asInt(), alias.isEmpty() ? "" : Sql.name(alias));
         } else if (node.path("type").asText().equals("BASE_TABLE") && start >= 0) {
             Matcher file = FILE.matcher(new String(text, start, text.length - start, UTF_8));
             if (file.lookingAt()) {
-                replace(start, file.group().getBytes(UTF_8).length);
+                replace(start, file.group().getBytes(UTF_8).length, "");
             }
         } else {
             node.forEach(this::visit);
         }
     }
 
-    private void replace(int start, int length) {
+    private void replace(int start, int length, String alias) {
         String table = "\"" + tables.size() + "$\"";
         engine.execute("CREATE TABLE %s AS FROM %s LIMIT 0".formatted(table, new String(text, start, length, UTF_8)));
         tables.add(table);
         Arrays.fill(text, start, start + length, (byte) ' ');
-        System.arraycopy(table.getBytes(UTF_8), 0, text, start, table.length());
+        byte[] standIn = (table + " " + alias).getBytes(UTF_8);
+        System.arraycopy(standIn, 0, text, start, standIn.length);
     }
 }
