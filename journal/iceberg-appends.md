@@ -12,7 +12,7 @@ in an earlier trial.
 | --- | --- |
 | Real manifests | 5 to 37 GB at 60M files, to be rewritten as files are removed |
 | An empty list | Overwrites double rows and deletes do nothing, silently |
-| One entry that names a missing manifest | Chosen. An append copies it unopened, and all else fails on a name that gives the reason |
+| [Entries](bugs/iceberg-incremental-reads-gave-no-rows.md) that name missing manifests | Chosen. An append copies them unopened, and all else fails on a name that gives the reason |
 
 ## Refusals
 

@@ -11,10 +11,11 @@ even with `snapshot_id`.
 
 **Fix.** A load sets a cookie with the table's id and version, for that table's path. A plan without a snapshot is made at
 that version, and one for another table is refused. For Java clients the id of the partition spec is also derived from the
-table's id, and they refuse a file whose spec they do not know.
+table's id, and they refuse a file whose spec they do not know. If a proxy has dropped the cookie of one of these
+clients, a plan that names no version is refused.
 
 **Test.** `aTableIsReadAtTheVersionThatWasLoaded` and `aTableThatWasLoadedBeforeADropDoesNotReadTheNextOfItsName` in
-`StockSparkTest`, and their twins in `test_pyiceberg.py`.
+`StockSparkTest`, and their twins in `test_pyiceberg.py`, with `test_a_client_whose_cookies_are_dropped_must_name_its_version`.
 `test_an_old_table_is_refused_even_after_its_catalog_has_loaded_the_new_one` is expected to fail.
 
 **Cost.** A handle sees new commits only after `refresh()`, as on Iceberg's own tables. A Java client's scan fails if the
@@ -22,7 +23,7 @@ table was loaded from an earlier release, until it is loaded again. The metadata
 new name.
 
 **Why the rest is open.** Cookies belong to the catalog object, so an older handle sends the same bytes as the one that was
-loaded last, and reads that one's version. A proxy that drops cookies or changes the path leaves the newest version.
+loaded last, and reads that one's version.
 
 PyIceberg 0.11 builds a plan's request from the catalog's session, the name that its caller gave, and the scan's own
 arguments. A load's `config` reaches only the table's file access, and its metadata is not sent. Equal requests get equal
@@ -31,3 +32,5 @@ unknown spec for none, and reads on.
 
 **Weighed and rejected.** Refusing both handles would fail the ordinary drop, create, load and read in one program.
 A spec id for each version would make a Java client's older handle fail, also whenever two readers share a catalog.
+Specs in each load that would break on the next table's files do not stop PyIceberg, which opens a spec only for a file that
+lacks a selected column. A token for each load would tell Java's handles apart, but only where tokens are in use.

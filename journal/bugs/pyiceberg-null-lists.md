@@ -1,15 +1,16 @@
-# PyIceberg reads a null list of structs as an empty one
+# PyIceberg took a null list of structs for an empty one
 
-Open, in PyIceberg.
+Fixed by refusal. Listed as J14.
 
-**Found by** the independent test of other formats.
+**Found by** the independent test of other formats, and for appends by a tester who followed other projects' reports.
 
-**How it showed.** A null `array<struct>` came back as `[]`.
+**How it showed.** A null `array<struct>`, or map of structs, came back as `[]`. An append stored it so.
 
-**Cause.** PyIceberg 0.11 drops the nulls when it projects such a list. Its own scan does the same to a Parquet file
-with its own ids and no Ledgerline involved. Refusing would keep every table with such a column from it.
+**Cause.** PyIceberg 0.11 rebuilds such a list from its offsets alone. No schema, property or task leads it past that code.
 
-Iceberg 1.12 on Spark likewise misses NaN for `x > 5` and -0.0 for `x = 0` on its own tables. Through the catalog it
-found both in Ledgerline's own files.
+**Fix.** `NullLists` has the definition levels of such columns read. A plan is refused if a selected one holds a null list. An append is refused if a file that
+PyIceberg wrote holds an empty one, since nothing then tells whether it was null. The snapshot property `ledgerline.no-null-lists=true` says that none was.
 
-**Test.** `test_a_null_list_of_structs_stays_null`, expected to fail.
+**Test.** `NullListsTest` in `test_pyiceberg.py`, in place of an expected failure that asked for the null itself.
+
+**Cost.** One leaf of each such list is read from each file, at PyIceberg's append and at its first plan. An append of lists that are truly empty needs the property.

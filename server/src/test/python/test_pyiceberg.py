@@ -17,7 +17,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.catalog import load_catalog
-from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.expressions import BooleanExpression
 from pyiceberg.table import Table, update
 
@@ -90,16 +90,28 @@ class ChangedColumnsTest(unittest.TestCase):
     def change(self, **changes: object) -> None:
         call("PATCH", self.table.name, {"changeColumns": changes})
 
-    def test_a_filter_on_a_swapped_name_loses_no_row_of_an_earlier_version(self) -> None:
+    def test_a_filter_on_a_name_that_meant_another_column_in_the_snapshot_is_refused(self) -> None:
         self.table.add(self.rows)
         self.change(rename={"a": "b", "b": "a"}, drop=["note"])
         call("PATCH", self.table.name, {"addColumns": [{"name": "note", "type": "long"}]})
 
         newest = self.table.load().scan("a = 2", ("b", "note")).to_arrow()
         self.assertEqual(newest.to_pylist(), [{"b": 1, "note": None}] * 2)
-        # PyIceberg takes the filter's names for the newest.
-        earlier = self.table.load().scan("a = 2", snapshot_id=3).to_arrow()
-        self.assertEqual(earlier.to_pylist(), self.rows.to_pylist() * 2)
+        for where in ("a = 1", "note IS NULL"):
+            self.assertRaisesRegex(BadRequestError, "@3", self.table.load().scan(where, snapshot_id=3).to_arrow)
+        self.assertEqual(len(self.table.load().scan("kg > 0", snapshot_id=3).to_arrow()), 2)
+        earlier = self.table.load().catalog.load_table(f"default.{self.table.name}@3")
+        self.assertEqual(earlier.scan("a = 1").to_arrow().to_pylist(), self.rows.to_pylist() * 2)
+
+    def test_a_streams_snapshot_far_back_is_read_with_its_own_columns_or_refused(self) -> None:
+        self.table.load().append(self.rows, {"ledgerline.app": "nightly", "ledgerline.epoch": "1"})
+        self.change(rename={"a": "b", "b": "a"})
+        with ThreadPoolExecutor(16) as threads:
+            actions = [{"add": {"path": str(i), "size": 1}} for i in range(1000)]
+            route = self.table.name + "/commits?schemaVersion=4"
+            list(threads.map(lambda add: call("POST", route, add), actions, timeout=300))
+
+        self.assertRaisesRegex(BadRequestError, "@3", self.table.load().scan(snapshot_id=3).to_arrow)
 
     def test_appends_go_on_across_a_widening_and_are_refused_after_a_swap(self) -> None:
         stale = self.table.load()
@@ -174,7 +186,7 @@ class AppendTest(unittest.TestCase):
                 both.append(self.rows(other))
 
         send(2)
-        self.assertRaisesRegex(CommitFailedException, "without an epoch", send, 3)
+        self.assertRaisesRegex(BadRequestError, "without an epoch", send, 3)
         self.assertEqual(self.ids(), [1, 2])
 
     def test_the_next_epoch_lands_from_a_table_that_was_loaded_before_the_last(self) -> None:
@@ -229,6 +241,57 @@ class AppendTest(unittest.TestCase):
             pq.write_table(swapped, file, store_schema=False)
             self.assertRaisesRegex(BadRequestError, reason, adding.commit_transaction)
         self.assertEqual(self.ids(), [])
+
+
+class NullListsTest(unittest.TestCase):
+    """PyIceberg turns a null list or map of structs into an empty one, when it reads and when it writes."""
+
+    def cases(self) -> list[tuple[Fixture, list[pa.Table]]]:
+        """Tables, each with rows in which such a list is filled, empty and null."""
+        box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}
+        boxes = {"type": "array", "elementType": box}
+        stored = pa.struct({"w": pa.int64()})
+        shapes: list[tuple[object, pa.DataType, list[list[object]]]] = [
+            (boxes, pa.list_(stored), [[[{"w": 3}, None]], [[]], [None]]),
+            (
+                {"type": "map", "keyType": "string", "valueType": box},
+                pa.map_(pa.string(), stored),
+                [[[("k", {"w": None})]], [[]], [None]],
+            ),
+            (
+                {"type": "struct", "fields": [{"name": "in", "type": boxes}]},
+                pa.struct({"in": pa.list_(stored)}),
+                [[{"in": [{"w": 3}]}, None], [{"in": []}], [{"in": None}]],
+            ),
+        ]
+        cases = []
+        for kind, arrow_type, (filled, empty, null) in shapes:
+            table = Fixture({"id": "long", "v": kind}, [])
+            call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+            columns = [pa.array(filled * 50 + last, arrow_type) for last in (filled, empty, null)]
+            cases.append((table, [pa.table({"id": range(len(column)), "v": column}) for column in columns]))
+        return cases
+
+    def test_a_read_is_refused_only_if_it_would_meet_one(self) -> None:
+        for table, (filled, empty, null) in self.cases():
+            table.load().append(filled)
+            table.add(empty)
+            for _ in ("pages are read", "pages are remembered"):
+                found = table.load().scan().to_arrow().to_pylist()
+                self.assertCountEqual(found, filled.to_pylist() + empty.to_pylist())
+
+            file = table.add(null)
+            self.assertRaisesRegex(BadRequestError, file.name + ".* null list", table.load().scan().to_arrow)
+            self.assertEqual(table.load().scan(selected_fields=("id",)).count(), len(found) + len(null))
+
+    def test_an_append_is_refused_if_it_may_have_had_one(self) -> None:
+        for table, (_, empty, null) in self.cases():
+            self.assertRaisesRegex(BadRequestError, "may have been null", table.load().append, null)
+
+            table.load().append(empty, {"ledgerline.no-null-lists": "true"})
+            pq.write_table(empty, table.folder / "own.parquet")
+            table.load().add_files([str(table.folder / "own.parquet")], check_duplicate_files=False)
+            self.assertEqual(table.load().scan().to_arrow().to_pylist(), empty.to_pylist() * 2)
 
 
 class PyIcebergTest(unittest.TestCase):
@@ -342,14 +405,6 @@ class PyIcebergTest(unittest.TestCase):
         table.add(pa.table({"part": [1.5]}), part="1.50")
 
         self.assertRaisesRegex(BadRequestError, "stores the column 'part' as", table.load().scan().to_arrow)
-
-    @unittest.expectedFailure  # journal/bugs/pyiceberg-null-lists.md
-    def test_a_null_list_of_structs_stays_null(self) -> None:
-        box = {"type": "struct", "fields": [{"name": "w", "type": "long"}]}
-        table = Fixture({"boxes": {"type": "array", "elementType": box}}, [])
-        table.add(pa.table({"boxes": [None, [{"w": 3}]]}))
-
-        self.assertEqual(table.load().scan().to_arrow()["boxes"].to_pylist(), [None, [{"w": 3}]])
 
     def test_int96_values_in_a_list_are_read_to_see_whether_they_can_be_served(self) -> None:
         codecs = ("none", "snappy", "gzip", "zstd", "lz4")
@@ -586,6 +641,16 @@ class PyIcebergTest(unittest.TestCase):
         self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan().to_arrow)
         self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan(snapshot_id=1).to_arrow)
         self.assertEqual(loaded.catalog.load_table(loaded.name()).scan().to_arrow().to_pylist(), [{"id": 2}])
+
+    def test_a_client_whose_cookies_are_dropped_must_name_its_version(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        table.add(pa.table({"id": [1]}))
+        loaded: Any = table.load()
+        table.add(pa.table({"id": [2]}))
+        loaded.catalog._session.cookies.clear()
+
+        self.assertRaisesRegex(BadRequestError, "cookie", loaded.scan().to_arrow)
+        self.assertEqual(loaded.scan(snapshot_id=1).count(), 1)
 
     def test_asking_whether_a_table_exists_does_not_load_it_again(self) -> None:
         loaded = self.load_and_replace()

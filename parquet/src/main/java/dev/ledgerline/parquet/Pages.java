@@ -21,7 +21,7 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
+import shaded.parquet.org.apache.thrift.TException;
 
 /**
  * Reads the pages of a data file's chunks, and holds one at a time, within a budget. Thread-safe.
@@ -62,7 +62,7 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
         ColumnMetaData column = chunk.metadata();
         try (InputStream in = open(column)) {
             while (column.getNum_values() > 0 && in.available() > 0) {
-                PageHeader header = Util.readPageHeader(in);
+                PageHeader header = nextHeader(in, StoredFooter.LONGEST_VALUE_BYTES);
                 if (skipped.contains(encodingOf(header))) {
                     in.skipNBytes(header.compressed_page_size);
                     continue;
@@ -90,7 +90,7 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
     static void forEach(FileBytes file, StoredChunk chunk, long mostBytes, Consumer<Page> reader) throws IOException {
         InputStream in = StoredChunk.pagesIn(file, chunk.metadata());
         for (long values = 0; values < chunk.metadata().getNum_values(); ) {
-            PageHeader header = Util.readPageHeader(in);
+            PageHeader header = nextHeader(in, (int) Math.min(mostBytes, Integer.MAX_VALUE));
             long bytes = bytesOf(header, in);
             if (bytes > mostBytes) {
                 throw LedgerlineException.tooLarge(
@@ -106,8 +106,22 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
         }
     }
 
+    /** Parquet's own reader would allocate up to 100 MB for a bound whose length is damaged. */
+    private static PageHeader nextHeader(InputStream in, int longestBoundBytes) throws IOException {
+        PageHeader header = new PageHeader();
+        try {
+            header.read(new Thrift(in, in.available(), longestBoundBytes));
+        } catch (TException e) {
+            throw new IOException("a page's header cannot be read: " + e.getMessage(), e);
+        }
+        if (header.compressed_page_size < 0 || header.uncompressed_page_size < 0) {
+            throw new IOException("a page has no length");
+        }
+        return header;
+    }
+
     private static long bytesOf(PageHeader header, InputStream in) throws IOException {
-        if (header.compressed_page_size > in.available() || header.uncompressed_page_size < 0) {
+        if (header.compressed_page_size > in.available()) {
             throw new EOFException("A page is longer than its column.");
         }
         return (long) header.compressed_page_size + header.uncompressed_page_size;
@@ -124,10 +138,7 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
         int found = 0;
         try (InputStream in = open(chunk.metadata())) {
             while (found < 2 && in.available() > 0) {
-                PageHeader header = Util.readPageHeader(in);
-                if (header.compressed_page_size < 0) {
-                    throw new EOFException("A page has no length.");
-                }
+                PageHeader header = nextHeader(in, StoredFooter.LONGEST_VALUE_BYTES);
                 found += OF_DICTIONARY.contains(encodingOf(header)) ? 1 : 0;
                 in.skipNBytes(header.compressed_page_size);
             }

@@ -32,7 +32,7 @@ public record StoredFooter(
     /** A limit on the schema for a process with little memory. */
     public static final int SMALL_SCHEMA_BYTES = 256 << 10;
 
-    private static final int LONGEST_VALUE_BYTES = 1 << 20;
+    static final int LONGEST_VALUE_BYTES = 1 << 20;
 
     /**
      * Null if the file is absent or is no Parquet, which every client finds out for itself.

@@ -2,7 +2,9 @@ package dev.ledgerline.parquet;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TField;
@@ -24,6 +26,7 @@ final class Thrift extends TCompactProtocol {
 
     private final InputStream in;
     private final int length;
+    private final int longestValueBytes;
 
     interface FieldReader {
         void read(TField field) throws TException;
@@ -38,6 +41,7 @@ final class Thrift extends TCompactProtocol {
         super(new TIOStreamTransport(in), Math.min(length, longestValueBytes), Math.min(length, LONGEST_LIST));
         this.in = in;
         this.length = length;
+        this.longestValueBytes = longestValueBytes;
     }
 
     void fields(FieldReader reader) throws TException {
@@ -66,10 +70,32 @@ final class Thrift extends TCompactProtocol {
         }
     }
 
-    /** A text may hold a writer's whole schema. Its length is stored like an integer, but without the zigzag. */
-    String startOfText(int longestBytes) throws TException {
+    /** A longer value than the limit counts as absent. Thrift applies its own limit only to texts. */
+    @Override
+    public @Nullable ByteBuffer readBinary() throws TException {
+        int bytes = readLength();
+        try {
+            if (bytes < 0 || bytes > in.available()) {
+                throw new TException("A value is longer than what holds it");
+            } else if (bytes > longestValueBytes) {
+                in.skipNBytes(bytes);
+                return null;
+            }
+            return ByteBuffer.wrap(in.readNBytes(bytes));
+        } catch (IOException e) {
+            throw new TException(e);
+        }
+    }
+
+    /** It is stored like an integer, but without the zigzag. */
+    private int readLength() throws TException {
         int zigzagged = readI32();
-        int bytes = (zigzagged << 1) ^ (zigzagged >> 31);
+        return (zigzagged << 1) ^ (zigzagged >> 31);
+    }
+
+    /** A text may hold a writer's whole schema. */
+    String startOfText(int longestBytes) throws TException {
+        int bytes = readLength();
         try {
             byte[] start = in.readNBytes(Math.min(bytes, longestBytes));
             in.skipNBytes((long) bytes - start.length);

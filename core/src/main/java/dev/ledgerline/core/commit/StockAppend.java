@@ -66,10 +66,9 @@ public record StockAppend(
             throw LedgerlineException.conflict(objection, draft.version());
         }
         if (hasBatch(draft)) {
-            throw LedgerlineException.conflict(
+            throw LedgerlineException.badRequest(
                     "The table has this transaction's epoch already, so its appends without an epoch may be repeats or new."
-                            + " Nothing was written. Give them the epoch too, or send them alone.",
-                    draft.version());
+                            + " Nothing was written. Give them the epoch too, or send them alone.");
         }
         // A batch's number shows that it is new, whatever its writer had read.
         Entry.Epoch last = progress == null || progress.batch != null

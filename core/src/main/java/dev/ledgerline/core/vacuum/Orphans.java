@@ -63,6 +63,7 @@ final class Orphans {
         });
         forEachOld(folders.manifests(), oldMillis, paths -> {
             takeUnclaimed(paths, ".crc", delete);
+            paths.removeIf(path -> folders.isRetainedList(path, state.oldestVersion()));
             takeUnclaimed(paths, ".avro", delete);
         });
     }

@@ -58,7 +58,7 @@ class OrphansTest {
         String abandoned = stock.data() + "/day=1/abandoned";
         String manifest = stock.manifests() + "/m0.avro";
         Store dated = cluster.store.under(TableFixture.NAME);
-        List.of(committed, abandoned, manifest, "data/nobody's")
+        List.of(committed, abandoned, manifest, stock.listOf(1, 0), "data/nobody's")
                 .forEach(path -> dated.create(path, ByteBuffer.allocate(1)));
         writer.commit(Edit.add(committed, 1));
         assertThat(deletedBy(vacuum, false)).isEmpty();

@@ -72,6 +72,12 @@ record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
         return idOf(snapshots.get(snapshots.size() - 1));
     }
 
+    boolean statesNoNullLists() {
+        return snapshots.stream()
+                .allMatch(snapshot ->
+                        snapshot.path("summary").path(NullLists.NONE).asBoolean());
+    }
+
     boolean isFromKafkaConnect() {
         Progress progress = toAppend().progress();
         return progress != null && progress.app().startsWith(KAFKA_APP);

@@ -19,12 +19,15 @@ import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.parquet.Pages;
 import dev.ledgerline.server.iceberg.Manifests.Added;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +64,9 @@ record Appends(Resources resources, WaitingThreads readers) {
             // S3 without the disk cache, which is for metadata. Opening a directory would read the list of mounts.
             Store own = table.folder();
             Store folder = own.isRemote() ? Stores.open(info.location()) : own;
-            Batches batches = new Batches(info, folder, builder);
+            NullLists nullLists =
+                    isPyIceberg && !request.statesNoNullLists() ? new NullLists(resources, readers, info) : null;
+            Batches batches = new Batches(info, folder, builder, nullLists);
             new Manifests(folder, info.definition().partitionColumns()).forEachAdded(request.snapshots(), batches::add);
             batches.flush();
             return builder.finish();
@@ -79,12 +84,14 @@ record Appends(Resources resources, WaitingThreads readers) {
     private final class Batches {
         private final Store folder;
         private final ChangeBuilder builder;
+        private final @Nullable NullLists nullLists;
         private final Conformance conformance;
         private final Map<Integer, Integer> idsByLeaf = new HashMap<>();
         private final Semaphore share = Pages.newShare(resources.memory(), Use.PLAN);
         private final List<Added> files = new ArrayList<>();
 
-        Batches(TableInfo table, Store folder, ChangeBuilder builder) {
+        Batches(TableInfo table, Store folder, ChangeBuilder builder, @Nullable NullLists nullLists) {
+            this.nullLists = nullLists;
             this.folder = folder;
             this.builder = builder;
             conformance = new Conformance(table.definition());
@@ -102,11 +109,7 @@ record Appends(Resources resources, WaitingThreads readers) {
 
         void flush() {
             byte[][] actions = new byte[files.size()][];
-            if (folder.isRemote()) {
-                readers.forEach(files.size(), i -> actions[i] = actionOf(files.get(i)));
-            } else {
-                Arrays.setAll(actions, i -> actionOf(files.get(i)));
-            }
+            readers.forEach(files.size(), i -> actions[i] = actionOf(files.get(i)));
             // At once, since the builder sets up its parsers for each piece.
             JsonBuffer lines = new JsonBuffer(1 << 10);
             for (byte[] action : actions) {
@@ -129,10 +132,27 @@ record Appends(Resources resources, WaitingThreads readers) {
 
         private String admit(Added file) {
             Pages pages = new Pages(resources.memory(), Use.PLAN, folder, file.path(), share);
-            return conformance
+            String statistics = conformance
                     .admit(pages, file.size(), file.partitionValues(), leaf -> file.withoutNaN()
                             .contains(idsByLeaf.get(leaf.ordinal())))
                     .toJson();
+            if (nullLists != null) {
+                nullLists.requireNoneLost(pages, file.size());
+            }
+            if (!folder.isRemote()) {
+                sync(file.path());
+            }
+            return statistics;
+        }
+
+        /** None of Iceberg's writers does it, so a power cut would leave a confirmed version without its rows. */
+        private void sync(String path) {
+            try (FileChannel content = FileChannel.open(Path.of(folder.location(), path))) {
+                content.force(false);
+            } catch (IOException e) {
+                throw StoreException.failed("sync", folder.location() + "/" + path, e);
+            }
+            folder.makeDurable(path);
         }
     }
 }

@@ -116,6 +116,7 @@ final class FileCheck {
         requireNoHazard(files, checked, matters);
         if (reader == Reader.PYICEBERG) {
             requirePartitionValues(files, checked, selected, filtered);
+            new NullLists(resources, readers, table).requireNoneRead(files, selected, this::folderOf);
             return new CheckedPage(checked, Map.of());
         }
         Map<RunId, RoaringBitmap> misplaced = new HashMap<>();

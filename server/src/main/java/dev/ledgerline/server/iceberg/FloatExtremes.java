@@ -69,12 +69,12 @@ final class FloatExtremes {
         };
     }
 
-    private static ObjectNode onColumn(ObjectNode term, String type) {
+    static ObjectNode onColumn(ObjectNode term, String type) {
         ObjectNode other = term.deepCopy().put("type", type);
         return other.remove(List.of("value", "values"));
     }
 
-    private static ObjectNode junction(String type, ObjectNode left, ObjectNode right) {
+    static ObjectNode junction(String type, ObjectNode left, ObjectNode right) {
         return left.objectNode().put("type", type).<ObjectNode>set("left", left).set("right", right);
     }
 
@@ -82,7 +82,7 @@ final class FloatExtremes {
         return child.objectNode().put("type", "not").set("child", child);
     }
 
-    private static void replace(ObjectNode term, ObjectNode by) {
+    static void replace(ObjectNode term, ObjectNode by) {
         term.removeAll().setAll(by);
     }
 }

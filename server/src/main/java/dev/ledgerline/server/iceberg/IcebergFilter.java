@@ -206,7 +206,7 @@ final class IcebergFilter {
                 List.of(new Expression.Not(positiveTerm(type, leaf, filter)), new Expression.IsNull(leaf.path())));
     }
 
-    private static boolean isFloating(DataType type) {
+    static boolean isFloating(DataType type) {
         return type == Primitive.FLOAT || type == Primitive.DOUBLE;
     }
 

@@ -69,6 +69,15 @@ final class LoadedVersion {
         return loaded;
     }
 
+    /** For a plan that names no version in any way. Iceberg's own clients keep cookies, and mean the version that they loaded. */
+    static void requireNoneLost(Exchange exchange) {
+        if (Reader.isPyIceberg(exchange) || Reader.isIcebergForJava(exchange)) {
+            throw LedgerlineException.badRequest(
+                    "The request lacks the cookie that tells which version was loaded. Have any"
+                            + " proxy keep cookies and the path, or give the scan a snapshot id.");
+        }
+    }
+
     private static List<HttpCookie> sent(Exchange exchange) {
         return exchange.cookies().stream()
                 .filter(cookie -> cookie.getName().matches(PREFIX + "\\d{1,18}"))

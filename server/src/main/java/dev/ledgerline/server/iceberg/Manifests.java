@@ -7,12 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.store.Store;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,18 +31,19 @@ record Manifests(Store folder, List<Field> partitionColumns) {
     void forEachAdded(List<JsonNode> snapshots, Consumer<Added> action) {
         String list =
                 pathOf(snapshots.get(snapshots.size() - 1).path("manifest-list").asText());
-        List<GenericRecord> manifests = new ArrayList<>();
-        AvroFiles.forEach(folder, list, folder.size(list), manifests::add);
-        if (!manifests.removeIf(
-                listed -> required(listed, "manifest_path").toString().endsWith(StubList.MANIFEST))) {
-            throw refusal("a snapshot that drops the table's files");
-        }
         Set<Long> ids = snapshots.stream().map(AppendRequest::idOf).collect(Collectors.toSet());
-        for (GenericRecord manifest : manifests) {
-            if (!ids.contains(number(manifest, "added_snapshot_id"))) {
+        AtomicBoolean keepsFiles = new AtomicBoolean();
+        AvroFiles.forEach(folder, list, folder.size(list), manifest -> {
+            if (required(manifest, "manifest_path").toString().endsWith(StubList.MANIFEST)) {
+                keepsFiles.set(true);
+            } else if (ids.contains(number(manifest, "added_snapshot_id"))) {
+                read(manifest, action);
+            } else {
                 throw refusal("the manifests of another snapshot");
             }
-            read(manifest, action);
+        });
+        if (!keepsFiles.get()) {
+            throw refusal("a snapshot that drops the table's files");
         }
     }
 
@@ -53,7 +54,7 @@ record Manifests(Store folder, List<Field> partitionColumns) {
             files.incrementAndGet();
             action.accept(added(entry));
         });
-        // Avro takes a file that is cut short for one that has ended. Iceberg before 1.5 had the second name.
+        // A file that is cut between two blocks looks whole. Iceberg before 1.5 had the second name.
         long stated = number(
                 manifest, manifest.hasField("added_files_count") ? "added_files_count" : "added_data_files_count");
         if (files.get() != stated) {

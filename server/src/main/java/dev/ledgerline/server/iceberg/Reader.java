@@ -3,6 +3,7 @@ package dev.ledgerline.server.iceberg;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.server.http.Exchange;
+import java.util.Objects;
 
 /**
  * What a request tells of how its client finds the columns of a file without field ids. That decides what becomes of
@@ -41,7 +42,14 @@ enum Reader {
     }
 
     static boolean isPyIceberg(Exchange exchange) {
-        String client = exchange.header("X-Client-Version");
-        return client != null && client.startsWith("PyIceberg");
+        return clientOf(exchange).startsWith("PyIceberg");
+    }
+
+    static boolean isIcebergForJava(Exchange exchange) {
+        return clientOf(exchange).startsWith("Apache Iceberg");
+    }
+
+    private static String clientOf(Exchange exchange) {
+        return Objects.requireNonNullElse(exchange.header("X-Client-Version"), "");
     }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,12 @@ final class Residual {
     static String of(JsonNode filter, TableDefinition table) {
         IcebergFilter columns = new IcebergFilter(table);
         JsonNode residual = filter.deepCopy();
+        for (JsonNode term : residual.findParents("values", new ArrayList<>(residual.findParents("value")))) {
+            Leaf leaf = columns.leafOf(term);
+            if (leaf != null && IcebergFilter.isFloating(leaf.type())) {
+                FloatOrder.respell((ObjectNode) term);
+            }
+        }
         for (JsonNode term : residual.findParents("value")) {
             Leaf leaf = columns.leafOf(term);
             if (leaf == null) {

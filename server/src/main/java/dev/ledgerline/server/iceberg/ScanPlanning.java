@@ -35,6 +35,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -77,8 +78,16 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             }
             // PyIceberg binds a filter to the columns that it has loaded, whichever snapshot it reads.
             boolean namesAreOfVersion = request.hasNonNull("snapshot-id") && reader != Reader.PYICEBERG;
-            At loaded = LoadedVersion.of(exchange, newest).orElse(name.at());
+            Optional<At> remembered = LoadedVersion.of(exchange, newest);
+            if (remembered.isEmpty() && name.at().isNewest() && !request.hasNonNull("snapshot-id")) {
+                LoadedVersion.requireNoneLost(exchange);
+            }
+            At loaded = remembered.orElse(name.at());
             List<PlanTask> pages = table.reading(snapshotOf(request, loaded, OwnSnapshot.of(exchange)), view -> {
+                if (request.hasNonNull("snapshot-id")
+                        && view.definition().schemaId() < newest.definition().schemaId()) {
+                    requireOwnColumns(new EarlierColumns(table, table.describe(loaded), view), reader, filter);
+                }
                 List<Field> schema = shown(table, newest, view).schema();
                 String columns = PlanTask.spell(SelectedColumns.of(request.path("select"), schema, reader));
                 return pages(
@@ -114,6 +123,15 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             Table table = name.open(ledger, exchange);
             send(exchange, table, table.describe(At.newest()), page, "");
         });
+    }
+
+    private void requireOwnColumns(EarlierColumns columns, Reader reader, String filter) {
+        if (columns.scanned().version() < columns.loaded().version()) {
+            columns.requireShown(resources.cache());
+            if (reader == Reader.PYICEBERG) {
+                columns.requireSameMeanings(parse(filter));
+            }
+        }
     }
 
     private static At snapshotOf(JsonNode request, At loaded, @Nullable OwnSnapshot own) {

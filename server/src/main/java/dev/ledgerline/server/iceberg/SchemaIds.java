@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -71,7 +72,15 @@ record SchemaIds(long first, long last, NavigableMap<Long, Integer> changes) {
                 new TreeMap<>(Map.of(first, info.definition().schemaId())));
     }
 
-    int at(long version) {
+    /** Empty for a version too far before {@code newest}. A client then reads it with the newest columns. */
+    OptionalInt shownFor(long version, long newest) {
+        Map.Entry<Long, Integer> change = changes.floorEntry(version);
+        return change == null || version <= newest - TableMetadata.ALL_SNAPSHOTS
+                ? OptionalInt.empty()
+                : OptionalInt.of(change.getValue());
+    }
+
+    private int at(long version) {
         return Objects.requireNonNullElse(changes.floorEntry(version), changes.firstEntry())
                 .getValue();
     }

@@ -20,14 +20,18 @@ final class SelectedColumns {
         return named(isAll ? columns.stream().map(Field::name).toList() : names, columns);
     }
 
-    /** Those that a filter names, in either spelling of a reference, and inside transforms too. */
     static BitSet inFilter(JsonNode filter, List<Field> columns) {
+        return named(namesIn(filter), columns);
+    }
+
+    /** The dotted names in a filter, in either spelling of a reference, and inside transforms too. */
+    static List<String> namesIn(JsonNode filter) {
         List<String> names = new ArrayList<>(filter.findValuesAsText("name"));
         for (JsonNode term : filter.findValues("term")) {
             names.add(term.asText());
             names.addAll(term.findValuesAsText("term"));
         }
-        return named(names, columns);
+        return names;
     }
 
     private static BitSet named(List<String> dottedNames, List<Field> columns) {

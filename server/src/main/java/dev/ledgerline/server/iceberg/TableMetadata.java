@@ -157,8 +157,9 @@ final class TableMetadata {
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
         putProperties(metadata.putObject("properties"), stubList != null, audience.isPyIceberg);
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", info.version());
-        String absentList = info.location() + "/" + FOLDER + "read-only-catalog-without-manifests.avro";
-        new Snapshots(info, columns, stubList == null ? absentList : stubList)
+        String absentList = info.location() + "/" + FOLDER
+                + (stubList == null ? "read-only-catalog-without-manifests.avro" : StubList.MANIFEST);
+        new Snapshots(info, columns, stubList == null ? absentList : stubList, absentList)
                 .putInto(metadata, table.readableHistory(info.version() + 1, audience.snapshots), marks, audience.own);
         return metadata;
     }

@@ -21,6 +21,7 @@ final class Relay implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final HttpServer server;
     private final String target;
+    private final AtomicReference<@Nullable Runnable> beforeCommit = new AtomicReference<>();
     private final AtomicReference<@Nullable Runnable> afterCommit = new AtomicReference<>();
     private volatile boolean cutsCommits;
 
@@ -33,6 +34,10 @@ final class Relay implements AutoCloseable {
 
     String url() {
         return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    void holdNextCommit(Runnable meanwhile) {
+        beforeCommit.set(meanwhile);
     }
 
     void loseNextCommitsReply(Runnable meanwhile) {
@@ -55,6 +60,10 @@ final class Relay implements AutoCloseable {
                     .method(
                             method,
                             BodyPublishers.ofByteArray(body, 0, body.length / (isCommit && cutsCommits ? 2 : 1)));
+            Runnable first = isCommit ? beforeCommit.getAndSet(null) : null;
+            if (first != null) {
+                first.run();
+            }
             HttpResponse<byte[]> reply =
                     http.sendAsync(request.build(), BodyHandlers.ofByteArray()).join();
             Runnable meanwhile = isCommit ? afterCommit.getAndSet(null) : null;

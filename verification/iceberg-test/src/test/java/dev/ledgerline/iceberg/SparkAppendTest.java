@@ -1,18 +1,24 @@
 package dev.ledgerline.iceberg;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.append.AppendOptions;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
@@ -27,6 +35,11 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.iceberg.util.SnapshotUtil;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.streaming.Trigger;
@@ -160,6 +173,105 @@ class SparkAppendTest extends StockSpark {
     }
 
     @Test
+    void anIncrementalReadFailsWhicheverVersionsItCovers() throws Exception {
+        create("followed", PLAIN, "");
+        Path batch = parquet(PLAIN);
+        for (long version = 1; version <= 65; version++) {
+            if (version > 2 && version < 63) {
+                allowAppends("followed", true);
+                continue;
+            }
+            rows.append("followed", List.of(batch), AppendOptions.DEFAULTS);
+            Table table = load("followed");
+            for (long last : new long[] {1, version}) {
+                var scan = table.newIncrementalAppendScan()
+                        .fromSnapshotInclusive(last)
+                        .toSnapshot(last);
+
+                assertThatThrownBy(() -> scan.planFiles().forEach(task -> {}))
+                        .hasStackTraceContaining("planned-by-its-server");
+            }
+        }
+        spark.sql("INSERT INTO followed " + PLAIN);
+        assertThat(same("SELECT id FROM followed")).hasSize(24);
+    }
+
+    @Test
+    void appendedFilesAreSyncedInADirectory() throws Exception {
+        create("synced", PLAIN, "part");
+        Path events = folder.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            spark.sql("INSERT INTO synced " + PLAIN);
+            recording.dump(events);
+        }
+
+        assertThat(filesOf("synced").stream().map(file -> file.location()))
+                .isNotEmpty()
+                .isSubsetOf(RecordingFile.readAllEvents(events).stream()
+                        .map(event -> event.getString("path"))
+                        .toList());
+    }
+
+    @Test
+    void comparisonsFindNaNAndBothZerosThatAFootersBoundsLeaveOut() throws Exception {
+        create("awkward", "SELECT 1L AS id, double(null) AS x, float(null) AS y", "");
+        for (String values : List.of("'1', 'NaN'", "'-0.0'", "'0.0'", "'-1', '-0.0'", "'0.0', '9'")) {
+            spark.sql("INSERT INTO awkward SELECT 1L, double(v), float(v) FROM (SELECT explode(array(" + values
+                    + ")) AS v)");
+        }
+        // As Arrow would write it.
+        Path file =
+                parquet("SELECT 2L AS id, v AS x, float(v) AS y FROM (SELECT explode(array(1D, double('NaN'))) AS v)");
+        Path stored = Path.of(client.table("awkward").describe().location(), "bounded.parquet");
+        Files.write(stored, withBoundsOfOne(Files.readAllBytes(file)));
+        client.table("awkward")
+                .commit(Actions.of(List.of(DataFile.of("bounded.parquet", Files.size(stored))), List.of()));
+        spark.createDataFrame(
+                        spark.table("awkward").collectAsList(),
+                        spark.table("awkward").schema())
+                .createOrReplaceTempView("unpruned");
+
+        for (String column : List.of("x", "y")) {
+            for (String test : List.of(
+                    "> 5",
+                    ">= 5",
+                    "= 0",
+                    "= -0.0F",
+                    ">= 0",
+                    "<= -0.0F",
+                    "< 0",
+                    "> -0.0F",
+                    "IN (0, 7)",
+                    "<> 1",
+                    "<> 0",
+                    "= float('NaN')")) {
+                String where = " WHERE " + column + " " + test;
+                assertThat(fromSpark("SELECT * FROM awkward" + where))
+                        .as(where)
+                        .isEqualTo(fromSpark("SELECT * FROM unpruned" + where));
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("iceberg-insert-only-merges-race")
+    void twoMergesThatOnlyInsertLeaveAKeyOnce() throws IOException {
+        create("merged", PLAIN, "");
+        String merge =
+                "MERGE INTO %s t USING (SELECT 1L AS id, 1 AS part) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *";
+        try (Relay relay = relayed("third")) {
+            relay.holdNextCommit(() -> spark.sql(merge.formatted("merged")));
+            Throwable refusal = catchThrowable(() -> spark.sql(merge.formatted("third.default.merged")));
+
+            assertThat(same("SELECT id FROM merged"))
+                    .as("The refusal was %s", refusal)
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void aWritersRefreshListsFewSnapshotsButEachStreamsMark() throws Exception {
         Table table = load(create("marked", PLAIN, ""));
         table.newAppend()
@@ -228,6 +340,29 @@ class SparkAppendTest extends StockSpark {
                 .withStats("{\"numRecords\":1}");
         client.table("checked").commit(Actions.of(List.of(unchecked), List.of()));
         assertThatThrownBy(() -> filesOf("checked")).hasMessageContaining("own.parquet stores the column 'id'");
+    }
+
+    /** Gives each column of floats or doubles the bounds 1 and 1. */
+    private static byte[] withBoundsOfOne(byte[] file) throws IOException {
+        int start = file.length - 8 - ByteBuffer.wrap(file).order(LITTLE_ENDIAN).getInt(file.length - 8);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(file, start, file.length - start));
+        for (ColumnChunk chunk : footer.row_groups.get(0).columns) {
+            ByteBuffer one = ByteBuffer.allocate(Double.BYTES).order(LITTLE_ENDIAN);
+            if (chunk.meta_data.type != Type.INT64) {
+                (chunk.meta_data.type == Type.FLOAT ? one.putFloat(1) : one.putDouble(1)).flip();
+                chunk.meta_data.setStatistics(
+                        new Statistics().setNull_count(0).setMin_value(one).setMax_value(one));
+            }
+        }
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(file, 0, start);
+        Util.writeFileMetaData(footer, out);
+        out.write(ByteBuffer.allocate(4)
+                .order(LITTLE_ENDIAN)
+                .putInt(out.size() - start)
+                .array());
+        out.write(file, file.length - 4, 4);
+        return out.toByteArray();
     }
 
     private static Table load(String table) throws Exception {

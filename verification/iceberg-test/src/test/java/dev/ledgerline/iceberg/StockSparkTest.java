@@ -26,6 +26,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -659,6 +662,38 @@ class StockSparkTest extends StockSpark {
         table.commit(Actions.of(List.of(DataFile.of("old.parquet", Files.size(file))), List.of()));
 
         assertThatCode(() -> same("SELECT * FROM lists")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug("iceberg-count-hangs")
+    void aPlanThatIsLeftAtItsFirstDeleteFileFreesItsWorkers() throws Exception {
+        append("left", parquet("SELECT 1L AS a, 2L AS b"));
+        Path swapped = commitDirectly("left", "b a");
+        List<DataFile> copies = new ArrayList<>();
+        for (int i = 0; i < 1_100; i++) {
+            copies.add(DataFile.of(
+                    "copy-" + i, Files.size(Files.createLink(swapped.resolveSibling("copy-" + i), swapped))));
+        }
+        client.table("left").commit(Actions.of(copies, List.of()));
+        ExecutorService workers = Executors.newSingleThreadExecutor();
+        try {
+            try (var tasks = load("left")
+                    .newScan()
+                    .caseSensitive(false)
+                    .useSnapshot(3)
+                    .planWith(workers)
+                    .planFiles()) {
+                var unread = tasks.iterator();
+                for (boolean hasDeletes = false; !hasDeletes; ) {
+                    hasDeletes = !unread.next().deletes().isEmpty();
+                }
+            }
+            workers.shutdown();
+
+            assertThat(workers.awaitTermination(1, TimeUnit.SECONDS)).isTrue();
+        } finally {
+            workers.shutdownNow();
+        }
     }
 
     @Test
