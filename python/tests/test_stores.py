@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -69,3 +70,11 @@ class DirectoryTest(rig.Cluster):
 
 class S3Test(DirectoryTest):
     on_s3 = True
+
+    def test_nothing_is_stored_without_the_encryption_that_is_asked_for(self) -> None:
+        table = self.new_table(IDS)
+        table.append(pa.table({"id": [1]}))
+        for name, value in (("LEDGERLINE_S3_SSE", "aws:kms"), ("LEDGERLINE_S3_SSE_KMS_KEY_ID", "key")):
+            with mock.patch.dict("os.environ", {name: value}):
+                self.assertRaisesRegex(ledgerline.BadRequestError, name, table.append, pa.table({"id": [2]}))
+                self.assertEqual(table.scan().to_table()["id"].to_pylist(), [1])

@@ -200,6 +200,23 @@ class TableTest(rig.Cluster):
             ],
         )
 
+    def test_objects_that_arrow_would_change_are_refused(self) -> None:
+        day, wall = date(2026, 1, 1), datetime(2026, 1, 2, 8, 30)
+        for values in (
+            [day, 46023.0],
+            [day, wall],
+            [wall, 46023.5],
+            [wall, wall.replace(tzinfo=UTC)],
+            [1.5, True],
+        ):
+            table = self.new_table(pa.table({"v": values[:1]}).schema)
+            objects = pd.Series(values, dtype=object, name="v")
+            for rows in (objects.to_frame(), objects.astype("category").to_frame(), objects.map(lambda v: {"v": v})):
+                with self.subTest(rows):
+                    self.assertRaises(ledgerline.SchemaError, table.append, rows)
+            table.append(pd.DataFrame({"v": pd.Series([values[0], None, float("nan")], dtype=object)}))
+            self.assertEqual(table.scan().to_table()["v"].to_pylist(), [values[0], None, None])
+
     def test_an_index_with_data_is_never_dropped(self) -> None:
         table = self.new_table(pa.schema([("id", pa.int64()), ("wall", pa.timestamp("us"))]))
         series = pd.DataFrame({"id": [1, 2]}, pd.date_range("2026-12-01", periods=2))

@@ -11,7 +11,7 @@ from typing import Protocol
 import pyarrow as pa
 from pyarrow import fs
 
-from .errors import BusyError, ForbiddenError, LedgerlineError, NotFoundError
+from .errors import BadRequestError, BusyError, ForbiddenError, LedgerlineError, NotFoundError
 
 
 class Folder(Protocol):
@@ -95,6 +95,12 @@ class _S3Folder:
             return file.read_buffer()
 
     def create(self, path: str, content: bytes) -> None:
+        for variable in ("LEDGERLINE_S3_SSE", "LEDGERLINE_S3_SSE_KMS_KEY_ID"):
+            if os.environ.get(variable, "").strip():
+                raise BadRequestError(
+                    f"{variable} is set, but pyarrow cannot ask S3 for encryption. Make it the bucket's default"
+                    " and unset the variable here, or write with 'ledgerline append'."
+                )
         with self._s3.open_output_stream(f"{self._prefix}/{path}", compression=None) as file:
             file.write(content)
 

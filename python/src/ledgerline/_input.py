@@ -2,7 +2,6 @@
 
 import sys
 from datetime import date, datetime
-from numbers import Integral
 from typing import Any
 
 import pyarrow as pa
@@ -23,6 +22,8 @@ def as_arrow(rows: Any) -> pa.Table:
             table = _from_pandas(rows)
         else:
             table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+        if pandas and isinstance(rows, pandas.Series):
+            _require_unchanged(rows, "", pa.struct(table.schema))
         table.validate(full=True)
     except (TypeError, ValueError, OverflowError, pa.ArrowNotImplementedError) as refused:
         raise SchemaError(f"The rows cannot be read as Arrow: {refused}") from refused
@@ -41,32 +42,48 @@ def _from_pandas(frame: Any) -> pa.Table:
         frame = frame.reset_index(named)
     table = pa.Table.from_pandas(frame, preserve_index=False)
     for (name, values), kind in zip(frame.items(), table.schema.types, strict=True):
-        if values.dtype == object and _has_times(kind):
-            _require_uniform_times(values.dropna().tolist(), str(name), {})
+        _require_unchanged(values, str(name), kind)
     return table
 
 
-def _has_times(kind: pa.DataType) -> bool:
-    return pa.types.is_temporal(kind) or any(_has_times(kind.field(index).type) for index in range(kind.num_fields))
-
-
-def _require_uniform_times(value: Any, path: str, seen: dict[str, str]) -> None:
+def _require_unchanged(values: Any, name: str, kind: pa.DataType) -> None:
     """Arrow gives Python objects the type of the first, and silently drops what that cannot hold."""
-    if isinstance(value, date | Integral) and value == value:  # NaT differs from itself.
-        kind = _kind_of(value)
-        if seen.setdefault(path, kind) != kind:
-            raise SchemaError(f"'{path}' mixes {seen[path]} with {kind}. Convert them to one kind.")
-        if getattr(value, "nanosecond", 0):
-            raise SchemaError(f"'{path}' has {value}, which is finer than a microsecond. Round it first.")
-    elif isinstance(value, dict):
-        for name, inner in value.items():
-            _require_uniform_times(inner, f"{path}.{name}", seen)
-    elif hasattr(value, "__iter__") and not isinstance(value, str | bytes):
+    if values.dtype == "category":
+        values, kind = values.cat.remove_unused_categories().cat.categories, kind.value_type
+    if values.dtype == object and not pa.types.is_string(kind):
+        for value in values.dropna():
+            _require_fit(value, name, kind)
+
+
+def _require_fit(value: Any, path: str, kind: pa.DataType) -> None:
+    if sys.modules["pandas"].isna(value) is True:
+        return
+    if pa.types.is_struct(kind):
+        for member in kind:
+            _require_fit(value.get(member.name), f"{path}.{member.name}".removeprefix("."), member.type)
+    elif pa.types.is_list(kind):
         for inner in value:
-            _require_uniform_times(inner, path, seen)
+            _require_fit(inner, path, kind.value_type)
+    elif (given := _kind_of_value(value)) != (held := _kind_of_type(kind)):
+        raise SchemaError(f"'{path}' mixes {held} with {given}. Convert them to one kind.")
+    elif getattr(value, "nanosecond", 0):
+        raise SchemaError(f"'{path}' has {value}, which is finer than a microsecond. Round it first.")
 
 
-def _kind_of(value: date | Integral) -> str:
-    if isinstance(value, datetime):
-        return "instants" if value.tzinfo else "times without a zone"
-    return "dates" if isinstance(value, date) else "numbers"
+def _kind_of_value(value: Any) -> str:
+    numpy_kind = value.dtype.kind if hasattr(value, "dtype") else None
+    if numpy_kind == "M" and value.dtype == "datetime64[D]":
+        return "dates"
+    if isinstance(value, datetime) or numpy_kind == "M":
+        return "instants" if getattr(value, "tzinfo", None) else "times without a zone"
+    if isinstance(value, date):
+        return "dates"
+    return "booleans" if isinstance(value, bool) or numpy_kind == "b" else "numbers or text"
+
+
+def _kind_of_type(kind: pa.DataType) -> str:
+    if pa.types.is_timestamp(kind):
+        return "instants" if kind.tz else "times without a zone"
+    if pa.types.is_date(kind):
+        return "dates"
+    return "booleans" if pa.types.is_boolean(kind) else "numbers or text"
