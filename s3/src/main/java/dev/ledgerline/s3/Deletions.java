@@ -6,6 +6,7 @@ import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.Bucket.Deleted;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -39,6 +40,12 @@ final class Deletions {
     /** MinIO refuses a listing that names a step of one or two dots, even among spaces. */
     private static final Pattern REFUSED_STEP = Pattern.compile("(?U)(?<=^|[/\\\\])\\s*\\.\\.?\\s*($|[/\\\\])");
 
+    /**
+     * A request is refused unless the date that it is signed with lies within 15 minutes of the store's time. So two copies are
+     * accepted at most 30 minutes apart. The rest is for the store to carry the second out.
+     */
+    private static final Duration SIGNATURE_LASTS = Duration.ofMinutes(40);
+
     private record Version(String key, String id, boolean isLatest) {}
 
     /** @param cut the keys at which a page ended, perhaps amid their versions */
@@ -46,6 +53,7 @@ final class Deletions {
 
     private final Bucket bucket;
     private volatile boolean isVersioned;
+    private volatile boolean hasMetNullId;
 
     Deletions(Bucket bucket) {
         this.bucket = bucket;
@@ -88,6 +96,11 @@ final class Deletions {
         });
     }
 
+    /** An ETag is no help: a later object may have the same bytes. */
+    Duration repeatWithin() {
+        return keepsVersions() && !hasMetNullId ? Duration.ZERO : SIGNATURE_LASTS;
+    }
+
     boolean keepsVersions() {
         return isVersioned || bucket.hasGivenVersion();
     }
@@ -114,7 +127,11 @@ final class Deletions {
                     .settled();
         }
         // While versioning is suspended, every new object has the id "null".
-        return settled || versions.stream().noneMatch(version -> "null".equals(version.id));
+        if (versions.stream().noneMatch(version -> "null".equals(version.id))) {
+            return true;
+        }
+        hasMetNullId = true;
+        return settled;
     }
 
     private <T> T explainingRefusal(Supplier<T> work) {

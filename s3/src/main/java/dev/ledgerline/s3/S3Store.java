@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -190,6 +191,11 @@ final class S3Store implements Store {
     public Deletion prepareDelete(List<Dated> objects) {
         return deletions.prepare(
                 objects.stream().filter(object -> isPossible(object.name())).toList());
+    }
+
+    @Override
+    public Duration deletesRepeatWithin() {
+        return deletions.repeatWithin();
     }
 
     @Override

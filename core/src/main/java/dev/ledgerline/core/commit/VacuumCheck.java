@@ -14,10 +14,12 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,15 @@ final class VacuumCheck {
         if (claims.isEmpty()) {
             return objection;
         }
-        ask(unasked(state));
+        List<Claim> held = held(state);
+        for (Claim tombstone : held) {
+            if (adds.meets(List.of(tombstone.ref()))) {
+                return "The commit adds a path whose delete by vacuum may land again until "
+                        + Instant.ofEpochMilli(Objects.requireNonNull(tombstone.heldUntilMillis()))
+                        + ". Use a new name, or store the file after that time.";
+            }
+        }
+        ask(unasked(state, held));
         if (adds.meets(
                 refs(claims.stream().filter(claim -> !claim.isTombstone()).toList()))) {
             return "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.";
@@ -72,7 +82,8 @@ final class VacuumCheck {
 
     /** Whether {@link #objectionIn} need not ask the store. */
     boolean isPreparedFor(TableState draft) {
-        return (draft.layout().claims().isEmpty() || unasked(draft).isEmpty()) && unanswered(draft) == null;
+        return (draft.layout().claims().isEmpty() || unasked(draft, held(draft)).isEmpty())
+                && unanswered(draft) == null;
     }
 
     /** The forgotten paths, unless a look or the writer's word has answered for them. */
@@ -88,9 +99,18 @@ final class VacuumCheck {
         return areNewer ? null : forgotten;
     }
 
-    private List<Claim> unasked(TableState state) {
+    /** A look for a file of these would prove nothing yet. */
+    private List<Claim> held(TableState state) {
+        return state.layout().claims().stream()
+                .filter(claim -> claim.heldUntilMillis() != null
+                        && claim.heldUntilMillis() > table.clock().earliestMillis())
+                .toList();
+    }
+
+    private List<Claim> unasked(TableState state, List<Claim> held) {
         return state.layout().claims().stream()
                 .filter(claim -> claim.isTombstone()
+                        && !held.contains(claim)
                         && adds.size() > 0
                         && !asked.contains(claim.ref().id()))
                 .toList();

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  * Paths that vacuum keeps out of the table.
  *
  * @param madeMillis when a tombstone was made, and null for all others
+ * @param heldUntilMillis until when a second copy of a tombstone's deletes may land. Null if none can
  */
 public record Claim(
         @Tag("r") RunRef ref,
         @Tag("s") Status status,
-        @Tag("t") @Nullable Long madeMillis) {
+        @Tag("t") @Nullable Long madeMillis,
+        @Tag("h") @Nullable Long heldUntilMillis) {
     public enum Status {
         /** One vacuum may be deleting the files, and drops the claim when it is done. */
         @Tag("owned")
@@ -23,17 +25,17 @@ public record Claim(
         /** A shared claim whose files are gone. */
         @Tag("spent")
         SPENT,
-        /** The files were deleted, and each path can be added once it has a file again. */
+        /** The files were deleted, and each path can be added once it has a file again and is no longer held. */
         @Tag("tombstone")
         TOMBSTONE
     }
 
     public Claim(RunRef ref, Status status) {
-        this(ref, status, null);
+        this(ref, status, null, null);
     }
 
     public static Claim tombstone(RunRef paths, long nowMillis) {
-        return new Claim(paths, Status.TOMBSTONE, nowMillis);
+        return new Claim(paths, Status.TOMBSTONE, nowMillis, null);
     }
 
     public boolean isTombstone() {

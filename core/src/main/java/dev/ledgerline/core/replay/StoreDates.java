@@ -4,18 +4,24 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Store;
+import java.util.stream.LongStream;
 
 /** When things reached the store, by its own dates. A commit's date is earlier if its writer stood still. Thread-safe. */
 public record StoreDates(Store logFolder) {
     /** S3 tells whole seconds. */
     public static final long RESOLUTION_MILLIS = 1000;
 
-    /** The later of a slot's own date and the store's, unless that lies after {@code nowMillis} and so is wrong. */
+    /**
+     * The later of a slot's own date and the store's. A slot counts only once those that were in flight before it have landed
+     * too. A date after {@code nowMillis} is wrong, and passed over.
+     */
     long of(Log log, Slot slot, long nowMillis) {
-        long storedMillis = logFolder.storedMillis(log.nameOf(slot.number())).orElse(Long.MIN_VALUE);
-        boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS
-                && storedMillis <= nowMillis + 2 * RESOLUTION_MILLIS
-                && reachBackTo(slot.timeMillis());
+        long storedMillis = LongStream.rangeClosed(slot.lastConfirmed() + 1, slot.number())
+                .flatMap(number -> logFolder.storedMillis(log.nameOf(number)).stream())
+                .filter(millis -> millis <= nowMillis + 2 * RESOLUTION_MILLIS)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS && reachBackTo(slot.timeMillis());
         return isLate ? storedMillis : slot.timeMillis();
     }
 

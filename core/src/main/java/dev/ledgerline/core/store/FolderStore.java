@@ -2,6 +2,7 @@ package dev.ledgerline.core.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -156,6 +157,11 @@ final class FolderStore implements Store {
     @Override
     public void getFile(String name, long likelyBytes, Path target) {
         parent.getFile(prefix + name, likelyBytes, target);
+    }
+
+    @Override
+    public Duration deletesRepeatWithin() {
+        return parent.deletesRepeatWithin();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.ledgerline.core.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,11 @@ public abstract class ForwardingStore implements Store {
     @Override
     public OptionalLong clockMillis(String prefix) {
         return inner.clockMillis(prefix);
+    }
+
+    @Override
+    public Duration deletesRepeatWithin() {
+        return inner.deletesRepeatWithin();
     }
 
     @Override

@@ -21,7 +21,7 @@ public final class RetentionClock {
     private static final long RESOLUTION_MILLIS = 1000;
 
     /** Two times that lie no further apart are the same, read a moment apart and rounded. */
-    private static final long AGREEMENT_MILLIS = 2 * RESOLUTION_MILLIS;
+    public static final long AGREEMENT_MILLIS = 2 * RESOLUTION_MILLIS;
 
     private final Store store;
     private final SteadyClock own;

@@ -2,6 +2,7 @@ package dev.ledgerline.core.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +163,14 @@ public interface Store {
     /** Whether this is a versioned bucket. Does no I/O, and is known once this process has created an object. */
     default boolean keepsVersions() {
         return false;
+    }
+
+    /**
+     * For how long after its answer a second copy of a {@linkplain #prepareDelete prepared} delete may still land, and take
+     * a later object of the same name. Does no I/O, and is known once such a delete has run.
+     */
+    default Duration deletesRepeatWithin() {
+        return Duration.ZERO;
     }
 
     /** Those of some absent objects that still take room, as older versions in a bucket do, until {@link #delete}. */

@@ -21,7 +21,9 @@ public record TombstoneLimit(long paths, Duration age) {
         long fromHereOn = tombstones.stream().mapToLong(one -> one.ref().rows()).sum();
         List<Claim> beyond = new ArrayList<>();
         for (Claim tombstone : tombstones) {
-            if (fromHereOn > paths && nowMillis - Objects.requireNonNull(tombstone.madeMillis()) >= age.toMillis()) {
+            if (fromHereOn > paths
+                    && tombstone.heldUntilMillis() == null
+                    && nowMillis - Objects.requireNonNull(tombstone.madeMillis()) >= age.toMillis()) {
                 beyond.add(tombstone);
             }
             fromHereOn -= tombstone.ref().rows();

@@ -16,8 +16,12 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RetentionClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -31,17 +35,46 @@ record Tombstones(TableLog table, Router router) {
      * @param isShortOfRoom leaves it to a later call to merge tombstones
      */
     void add(MaskedRun deleted, boolean isShortOfRoom) {
+        add(List.of(deleted), List.of(), heldUntilMillis(), isShortOfRoom);
+    }
+
+    /** Rounded up, since only tombstones that are held equally long are merged. Otherwise a hold would never end. */
+    private @Nullable Long heldUntilMillis() {
+        long periodMillis = table.dataFiles().deletesRepeatWithin().toMillis();
+        if (periodMillis == 0) {
+            return null;
+        }
+        long stepMillis = periodMillis / 2;
+        return ((table.clock().latestMillis() + periodMillis + RetentionClock.AGREEMENT_MILLIS) / stepMillis + 1)
+                * stepMillis;
+    }
+
+    private void add(
+            List<MaskedRun> deleted, List<RunRef> replaced, @Nullable Long heldUntilMillis, boolean isShortOfRoom) {
         // The tombstone is born at this slot, so a writer who has seen a later one saw it after the deletes.
         TableState state = table.current();
         long nowMillis = table.clock().latestMillis();
+        Storage storage = table.storage();
+        long rows = deleted.stream().mapToLong(MaskedRun::liveRows).sum();
         List<RunRef> earlier = new ArrayList<>(state.layout().claims().stream()
-                .filter(claim -> !isShortOfRoom && claim.isTombstone())
+                .filter(claim -> !isShortOfRoom
+                        && claim.isTombstone()
+                        && Objects.equals(claim.heldUntilMillis(), heldUntilMillis))
                 .map(Claim::ref)
                 .toList());
         while (true) {
-            List<RunRef> absorbed = CompactionPolicy.absorbedBy(deleted.liveRows(), earlier, RunRef::rows);
+            List<RunRef> absorbed = CompactionPolicy.absorbedBy(rows, earlier, RunRef::rows);
             try {
-                write(deleted, absorbed, state.slot(), nowMillis);
+                List<MaskedRun> all = new ArrayList<>(storage.openWhole(absorbed));
+                all.addAll(deleted);
+                RunRef paths = storage.merge(all, state.slot(), Cores.Priority.BULK);
+                if (paths != null) {
+                    router.send(new Request.AddTombstone(
+                            Stream.concat(absorbed.stream(), replaced.stream())
+                                    .map(RunRef::id)
+                                    .toList(),
+                            new Claim(paths, Claim.Status.TOMBSTONE, nowMillis, heldUntilMillis)));
+                }
                 return;
             } catch (CorruptException damage) {
                 // A damaged tombstone stays by itself until it is mended or dropped.
@@ -52,14 +85,19 @@ record Tombstones(TableLog table, Router router) {
         }
     }
 
-    private void write(MaskedRun deleted, List<RunRef> absorbed, long bornSlot, long nowMillis) {
-        Storage storage = table.storage();
-        List<MaskedRun> all = new ArrayList<>(storage.openWhole(absorbed));
-        all.add(deleted);
-        RunRef paths = storage.merge(all, bornSlot, Cores.Priority.BULK);
-        if (paths != null) {
-            router.send(new Request.AddTombstone(
-                    absorbed.stream().map(RunRef::id).toList(), Claim.tombstone(paths, nowMillis)));
+    /** Turns those whose hold is over into plain ones, which are thus born after the last copy of their deletes. */
+    void endHolds() {
+        for (Claim claim : table.head().peek().layout().claims()) {
+            Long untilMillis = claim.heldUntilMillis();
+            if (untilMillis != null && untilMillis <= table.clock().earliestMillis()) {
+                try {
+                    add(table.storage().openWhole(List.of(claim.ref())), List.of(claim.ref()), null, false);
+                } catch (CorruptException damage) {
+                    if (!new ClaimCopies(table.storage()).isLostTombstone(claim, damage)) {
+                        throw damage;
+                    }
+                }
+            }
         }
     }
 

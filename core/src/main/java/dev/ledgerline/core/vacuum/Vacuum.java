@@ -164,6 +164,7 @@ public final class Vacuum {
             });
             if (!dryRun) {
                 Tombstones tombstones = new Tombstones(table, router);
+                tombstones.endHolds();
                 tombstones.forgetBeyond(limit);
                 tombstones.forget(new ClaimCopies(storage).keep(table.current()));
             }

@@ -162,7 +162,9 @@ final class DurableLog {
         return markerName != null && isUnended(markerName);
     }
 
+    /** A folder that is removed takes both objects with it. */
     private boolean isUnended(String marker) {
-        return world.store.objects().size(marker.replace("/terms/", "/ended/")) < 0;
+        return (!isLost || world.store.objects().size(marker) >= 0)
+                && world.store.objects().size(marker.replace("/terms/", "/ended/")) < 0;
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.store;
 
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ public final class FaultyStore implements Store {
         final Map<String, OptionalLong> dates = new HashMap<>();
         volatile int powerCuts;
         volatile boolean keepsVersions;
+        volatile Duration deletesRepeatWithin = Duration.ZERO;
         volatile boolean tellsObjectsApart;
         volatile Supplier<OptionalLong> clock = OptionalLong::empty;
 
@@ -242,17 +244,14 @@ public final class FaultyStore implements Store {
         ByteBuffer bytes = ByteBuffer.wrap(MemoryStore.join(content));
         boolean won;
         try {
-            won = step(
-                    Kind.CREATE,
-                    name,
-                    () -> disk.objects.create(name, bytes) && (showsOnlyDurable || markUnsynced(name)));
+            won = step(Kind.CREATE, name, () -> land(name, bytes) && (showsOnlyDurable || markUnsynced(name)));
         } catch (LateWrite late) {
             synchronized (disk) {
-                disk.lateWrites.add(() -> disk.objects.create(name, bytes));
+                disk.lateWrites.add(() -> land(name, bytes));
             }
             throw new StoreException("The store timed out, as the test asked.");
         }
-        copyIfDoubled(Kind.CREATE, name, () -> disk.objects.create(name, bytes));
+        copyIfDoubled(Kind.CREATE, name, () -> land(name, bytes));
         if (won && !step(Kind.SYNC, name, () -> sync(name))) {
             throw new StoreException("The object was lost before it was synced.");
         }
@@ -366,9 +365,19 @@ public final class FaultyStore implements Store {
         return disk.unsynced.remove(name);
     }
 
+    /** From now on it says, for all processes, that a delete may land again for so long. */
+    public void repeatDeletesWithin(Duration period) {
+        disk.deletesRepeatWithin = period;
+    }
+
     /** From now on it says that it is a versioned bucket, for all processes. */
     public void keepVersions() {
         disk.keepsVersions = true;
+    }
+
+    @Override
+    public Duration deletesRepeatWithin() {
+        return disk.deletesRepeatWithin;
     }
 
     @Override
@@ -424,9 +433,16 @@ public final class FaultyStore implements Store {
         return disk.objects.location();
     }
 
+    private boolean land(String name, ByteBuffer bytes) {
+        boolean won = disk.objects.create(name, bytes);
+        if (won) {
+            disk.dates.put(name, disk.clock.get());
+        }
+        return won;
+    }
+
     private boolean markUnsynced(String name) {
         disk.unsynced.add(name);
-        disk.dates.put(name, disk.clock.get());
         return true;
     }
 

@@ -75,6 +75,27 @@ class StoreDatesTest {
     }
 
     @Test
+    void aCommitBehindALateSlotEndsNothingEarly() {
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("once");
+        Cluster.Node sequencer = cluster.startRemote("sequencer");
+        sequencer.append(1);
+        sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
+            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.remove("file-1"), keyed));
+            cluster.clock.advance(LONGER);
+        });
+        sequencer.send(Edit.add("late", 1), CommitOptions.NONE);
+        sequencer.table().checkpoint(false);
+        sequencer.ledger.compactDue(Compactor.Size.SMALL);
+
+        assertThat(sequencer.table().vacuum().run(false, path -> {}).files()).isZero();
+        assertThat(sequencer.files(At.version(2))).containsKey("file-1");
+        assertThat(sequencer.send(Edit.remove("file-1"), keyed)).isEqualTo(4);
+
+        cluster.clock.advance(LONGER);
+        assertThat(vacuum()).isOne();
+    }
+
+    @Test
     void copyingAStoreRevivesNoVersionAndSparesNoDeadFile() {
         node.commit(Edit.remove("file-1"));
         cluster.clock.advance(LONGER);
