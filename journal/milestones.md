@@ -8,17 +8,16 @@ version 7 of 10 was served, and in a directory the new commit then vanished with
 
 ## Options
 
-A log without its last slots has the same objects as one that ended there. So the evidence must lie outside the folder. Only the chosen option was built.
+A log without its last slots has the same objects as one that ended there. So the evidence must lie outside the folder.
 
 | Option | Outcome |
 | --- | --- |
 | Wait until the log stands still | The old guess. A stalled copy defeats it, and every restart after a crash pays |
-| Record each slot outside the folder, after it is written | Complete, but a commit is two round trips |
+| **Record each slot outside the folder, after it is confirmed** | Chosen, at one more round trip for a commit |
 | Record it beside the write | The record can land without the slot, so it must hold the slot's bytes. That doubles the PUTs, and each commit waits for the slower of two |
-| **Record a confirmed slot now and then** | Chosen. Nothing on a commit's path, and nothing for an idle table |
+| Record a confirmed slot now and then | Built first. Nothing on a commit's path, but [the last half second had no cover](bugs/lost-last-commit-went-unnoticed.md) |
 
-A milestone is written at a takeover before the first commit, by the audit's thread twice a second while the log moves, and after a resignation. Each costs four small requests: whether the record is still there,
-the create, a listing and the delete of the one before. Its name says all, so a half-copied one counts too. Its folder sorts before the name's records, so a copy of a whole store in the order of names brings it first.
+A milestone is written at a takeover and before each reply. Earlier ones are deleted twice a second. Its name says all, so a half-copied one counts too. Its folder sorts before the name's records, so a copy of a whole store in the order of names brings it first.
 
 A record without a milestone is served. Demanding one would stop a table for the loss of an object that holds no data, and a bucket that is set back has none.
 
@@ -28,6 +27,5 @@ At first the log had to hold the milestone's very slot. So the loss of that one 
 
 An older copy that is put back in place is no longer served, even with every coordinator stopped: it cannot be told from an unfinished one. `recover` adopts it, above the milestone's version.
 
-Slots behind the milestone are covered only by the processes that have seen them. If all are killed within half a second of a commit, or a live store's catalog is copied before its log, a copy that stalls among
-those slots is a crashed table byte for byte. It is served. If the rest then overwrites a commit, the new term's milestone no longer fits, and the table stops.
-The outside script finds nothing wrong if two seconds pass before the kill. With a kill at once, two of its six cases end in this way.
+If a live store's catalog is copied before its log, a copy that stalls among
+the slots behind that milestone is a crashed table byte for byte. It is served. If the rest then overwrites a commit, the new term's milestone no longer fits, and the table stops.

@@ -4,9 +4,12 @@ import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The objects whose names tell how far a log has reached. They lie in the catalog, since nothing inside a table's folder
- * can show that a copy of that folder lacks its last slots. Thread-safe.
+ * can show that it, or a copy of it, lacks its last slots. Thread-safe.
  */
 public final class Milestones {
     private static final Pattern NAME =
@@ -24,7 +27,10 @@ public final class Milestones {
     /** People and tools may leave other things among them. */
     private static final int LISTED = 64;
 
+    private static final int PRUNED_AT_ONCE = 1000;
+
     private final Binding binding;
+    private final AtomicInteger addedSincePruning = new AtomicInteger();
     private final AtomicLong recordedSlot = new AtomicLong(-1);
     private final AtomicReference<@Nullable String> unpruned = new AtomicReference<>();
 
@@ -51,15 +57,32 @@ public final class Milestones {
 
     /** Asks the store nothing if this process has recorded as much. */
     public void add(Milestone reached) {
-        Store folder = binding.milestoneFolder().orElse(null);
-        // A write would make the folders of a store that has been moved away, which would be in the way of its return.
-        if (folder == null || reached.slot() <= recordedSlot.get() || !binding.isKept()) {
+        if (covers(reached.slot())) {
             return;
         }
         String name = nameOf(reached);
-        Envelope.WITNESS.create(folder, name, "");
-        recordedSlot.accumulateAndGet(reached.slot(), Math::max);
-        unpruned.set(name);
+        try {
+            binding.milestoneFolder().orElseThrow().put(name, ByteBuffer.wrap(Envelope.WITNESS.seal("")));
+        } catch (StoreException e) {
+            if (covers(reached.slot())) {
+                return;
+            }
+            throw e;
+        }
+        addedSincePruning.incrementAndGet();
+        if (recordedSlot.accumulateAndGet(reached.slot(), Math::max) == reached.slot()) {
+            unpruned.set(name);
+        }
+    }
+
+    /** Whether there is nothing to {@link #add} for this slot. Reads nothing. */
+    public boolean covers(long slot) {
+        return slot <= recordedSlot.get() || binding.record() == null;
+    }
+
+    /** As they do in a process without background work. */
+    public boolean havePiledUp() {
+        return addedSincePruning.get() >= PRUNED_AT_ONCE / 2;
     }
 
     /** Deletes those before the last that was added. Asks the store nothing if that has been done. */
@@ -68,8 +91,9 @@ public final class Milestones {
         if (name == null) {
             return;
         }
+        addedSincePruning.set(0);
         Store folder = binding.milestoneFolder().orElseThrow();
-        List<String> earlier = folder.list("", name, LISTED).stream()
+        List<String> earlier = folder.list("", name, PRUNED_AT_ONCE).stream()
                 .filter(NAME.asMatchPredicate())
                 .toList();
         if (!earlier.isEmpty()) {

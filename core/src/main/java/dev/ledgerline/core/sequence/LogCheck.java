@@ -6,12 +6,15 @@ import dev.ledgerline.core.log.Milestones;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.replay.History;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -172,11 +175,35 @@ final class LogCheck {
 
     /** The same without the requests that delete the earlier ones. */
     void addMilestone(TableState confirmed) {
-        Slot.Stamp stamp = confirmed.stamp();
-        if (stamp != null) {
-            tryTo("record a milestone", () -> log.milestones()
-                    .add(new Milestones.Milestone(confirmed.slot(), stamp, confirmed.version(), confirmed.digest())));
+        tryTo("record a milestone", () -> {
+            // A write would make the folders of a store that has been moved away, which would be in the way of its
+            // return.
+            if (confirmed.stamp() != null
+                    && !log.milestones().covers(confirmed.slot())
+                    && log.binding().isKept()) {
+                log.milestones().add(milestoneOf(confirmed));
+            }
+        });
+    }
+
+    /** Comes before an answer that rests on {@code slot}, so that the loss of one object cannot hide it. */
+    void requireMilestone(long slot, Milestones.Milestone confirmed) {
+        if (log.milestones().covers(slot)) {
+            return;
         }
+        IoClass.LOG.run(() -> {
+            try {
+                log.milestones().add(confirmed);
+            } catch (StoreException first) {
+                log.milestones().add(confirmed);
+            }
+        });
+    }
+
+    /** For a state of format 3 or later. */
+    static Milestones.Milestone milestoneOf(TableState state) {
+        return new Milestones.Milestone(
+                state.slot(), Objects.requireNonNull(state.stamp()), state.version(), state.digest());
     }
 
     private void heedLosses() {

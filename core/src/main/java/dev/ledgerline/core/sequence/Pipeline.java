@@ -3,6 +3,7 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Milestones;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.InFlightSlot.Outcome;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class Pipeline {
     private final Deque<InFlightSlot> flights = new ConcurrentLinkedDeque<>();
     private long lastSent;
     private SlotId confirmed;
+    private volatile Milestones.Milestone reached;
     private long usualWriteNanos;
 
     Pipeline(Head head, Platform platform, RecentSlots recent, TableState start, Runnable endTerm) {
@@ -39,6 +42,7 @@ final class Pipeline {
         this.endTerm = endTerm;
         this.lastSent = start.slot();
         this.confirmed = LogCheck.lastOf(start);
+        this.reached = LogCheck.milestoneOf(start);
     }
 
     static LedgerlineException outcomeUnknown(String cause) {
@@ -155,18 +159,37 @@ final class Pipeline {
     private void confirm(InFlightSlot flight, List<Runnable> answers) {
         if (flight.slot != null) {
             confirmed = LogCheck.lastOf(flight.draft.result());
+            reached = LogCheck.milestoneOf(flight.draft.result());
             recent.add(confirmed.number(), flight.bytes());
             head.offer(flight.draft.base(), flight.draft.result());
         }
-        answers.add(answer(flight, null));
+        long slot = confirmed.number();
+        answers.add(answerWhen(flight, () -> record(slot)));
+    }
+
+    /** Runs outside the lock, and covers all that is confirmed by then. Returns what to answer if it fails. */
+    private @Nullable RuntimeException record(long slot) {
+        try {
+            head.check().requireMilestone(slot, reached);
+            return null;
+        } catch (RuntimeException e) {
+            return outcomeUnknown(String.valueOf(e.getMessage()));
+        }
     }
 
     private Runnable answer(InFlightSlot flight, @Nullable RuntimeException instead) {
+        return answerWhen(flight, () -> instead);
+    }
+
+    private Runnable answerWhen(InFlightSlot flight, Supplier<@Nullable RuntimeException> lastStep) {
         List<Ticket> tickets = flight.takeTickets();
-        long writeNanos = platform.nanoTime() - flight.sentNanos;
-        return () -> tickets.forEach(ticket -> {
-            ticket.writeNanos = writeNanos;
-            ticket.settle(instead);
-        });
+        return () -> {
+            RuntimeException instead = lastStep.get();
+            long writeNanos = platform.nanoTime() - flight.sentNanos;
+            tickets.forEach(ticket -> {
+                ticket.writeNanos = writeNanos;
+                ticket.settle(instead);
+            });
+        };
     }
 }

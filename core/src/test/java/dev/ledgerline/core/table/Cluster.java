@@ -135,6 +135,14 @@ final class Cluster implements AutoCloseable {
         return store.objects().list(logFolder() + folder, "", Integer.MAX_VALUE);
     }
 
+    /** As if the last commits had never been answered, or the store had lost this record of them too. */
+    void loseMilestones() {
+        store.objects()
+                .delete(store.objects().names().stream()
+                        .filter(name -> name.contains("/0-reached"))
+                        .toList());
+    }
+
     String dataFile(String path) {
         return TableFixture.placement(store.objects()).location() + "/" + path;
     }

@@ -33,6 +33,7 @@ class FeedRacesTest {
         sequencer.append(1);
         follower.assertCurrent();
         follower.ledger.follow();
+        cluster.loseMilestones();
     }
 
     @AfterEach
@@ -137,6 +138,7 @@ class FeedRacesTest {
 
         sequencer.append(1);
         follower.feedLink = delivery -> new byte[0];
+        cluster.loseMilestones();
         follower.store.onEveryStep(FeedRacesTest::denyDeletes);
         assertRefused(ErrorCode.BUSY, follower::version);
     }

@@ -304,6 +304,7 @@ class LostObjectsTest {
             reader.assertCurrent();
             // Its writer died without an answer.
             a.send(Edit.add("unsynced", 1), CommitOptions.NONE);
+            cluster.loseMilestones();
             reader.pauseAt(Kind.SYNC.of("log/"), () -> loseNext(cluster, reader, 1));
 
             reader.assertCurrent();

@@ -123,6 +123,7 @@ class LostTailTest {
     }
 
     private void loseLastSlot() {
+        cluster.loseMilestones();
         List<String> slots = cluster.objects("log/");
         lostName = slots.get(slots.size() - 1);
         lostBytes = cluster.store.objects().read(lostName);

@@ -260,6 +260,7 @@ class PipelineRacesTest {
 
     @Test
     void aSequencerThatHasMissedItsMarkerSendsNoMoreSlotsInThatTerm() {
+        cluster.loseMilestones();
         cluster.start().version();
         sequencer.assertCurrent();
         String unsent = cluster.slotName(nextSlot());

@@ -161,6 +161,7 @@ class PositionsTest {
         Position lost = witness.position();
         try (Cluster later = cluster.fork()) {
             later.store.objects().delete(List.of(later.logFolder() + cluster.slotName(lost.slot())));
+            later.loseMilestones();
             Node leader = later.start("sequencer");
             Node node = forwarded ? later.start("follower") : leader;
             if (forwarded || commitsInItsPlace > 0) {

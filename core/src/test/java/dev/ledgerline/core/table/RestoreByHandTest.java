@@ -364,6 +364,7 @@ class RestoreByHandTest {
         for (int i = 0; i < commits; i++) {
             send(serving, "undone-" + i);
         }
+        cluster.loseMilestones();
         return serving;
     }
 

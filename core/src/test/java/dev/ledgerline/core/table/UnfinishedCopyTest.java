@@ -3,10 +3,13 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
+import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +60,33 @@ class UnfinishedCopyTest {
         assertWaitsForTheCopy(() -> behind.append(1));
     }
 
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aCommitIsMissedThoughItsCoordinatorDiedWithItsReply(boolean remote) {
+        Node first = start("a", remote);
+        first.append(2);
+        first.store.crash();
+        holdBackLastSlots(1);
+
+        Node restarted = start("a", remote);
+        assertWaitsForTheCopy(restarted::version);
+        assertWaitsForTheCopy(() -> restarted.append(1));
+    }
+
+    @Test
+    void neitherACommitNorItsRepeatIsAcknowledgedWithoutAMilestone() {
+        CommitOptions keyed = CommitOptions.NONE.withIdempotencyKey("once");
+        Node node = cluster.start("a");
+        node.append(1);
+        node.store.failAlways(Kind.CREATE.of("0-reached"));
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> node.send(Edit.add("a", 1), keyed));
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> node.send(Edit.add("a", 1), keyed));
+
+        node.store.heal();
+        assertThat(node.send(Edit.add("a", 1), keyed)).isEqualTo(2);
+    }
+
     @Test
     void aTakeoverIsRecordedBeforeItsFirstCommit() {
         cluster.start().append(3);
@@ -83,8 +113,11 @@ class UnfinishedCopyTest {
         Node node = cluster.start();
         node.append(1);
         node.ledger.tidy();
+        MemoryStore earlier = cluster.store.durableObjects();
         node.append(5);
         node.table().checkpoint(false);
+        cluster.loseMilestones();
+        copy(earlier, earlier.list(Catalog.FOLDER, "", 100));
         long slot = node.table().log().log().milestones().newest().orElseThrow().slot();
         List<String> lost =
                 List.of(cluster.logFolder() + node.table().log().log().nameOf(slot));

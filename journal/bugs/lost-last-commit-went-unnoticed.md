@@ -1,0 +1,20 @@
+# A log that had lost its last commit was served and extended
+
+Fixed. It was listed as a limit.
+
+**Found by** the author, and shown by an independent model tester.
+
+**How it showed.** Version 3 was acknowledged, its only coordinator was killed at once, and the store lost the slot. The next coordinator served version 2,
+and acknowledged another version 3. A power cut under a one-drive MinIO had done the same in the fault check.
+
+**Cause.** The [milestone](../milestones.md) was renewed twice a second, and no reply waited for it.
+
+**Fix.** No answer of the sequencer leaves before a milestone covers the slot that it rests on. Slots that are confirmed together share one, and later slots are
+written meanwhile. If it cannot be stored, the write and its repeats get `outcome_unknown`.
+
+**What no fix can do.** A store that loses both objects is, byte for byte, one that was never sent them. So is one that loses any greater number of copies.
+A store that confirms what it has not synced can do that, so MinIO's setting in the manual is still needed.
+
+**Test.** `UnfinishedCopyTest.aCommitIsMissedThoughItsCoordinatorDiedWithItsReply`, and the one after it.
+
+**Cost.** On S3 a commit takes three round trips in place of two, and each slot costs one more PUT and a share of a delete. In a directory it is one more synced file.
