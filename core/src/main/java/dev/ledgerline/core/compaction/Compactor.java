@@ -279,6 +279,7 @@ public final class Compactor {
         Duration keysKeptFor = Receipts.keptFor(state.definition().keyRetention());
         List<DatedRun> expiredKeys = state.layout().keys().stream()
                 .filter(run -> run.hasExpired(keysKeptFor, nowMillis))
+                .filter(run -> run.newestMillis() < table.clock().cutoffMillis(keysKeptFor))
                 .filter(run -> !table.versions().cameLateWithin(keysKeptFor, state, run.newestVersion()))
                 .toList();
         if (!expiredKeys.isEmpty()) {

@@ -43,7 +43,8 @@ final class DirectoryListing {
     static List<String> folders(Path folder) throws IOException {
         List<String> found = new ArrayList<>();
         visitEntries(folder, (entry, step) -> {
-            if (Files.isDirectory(entry, NOFOLLOW_LINKS)) {
+            if (Files.readAttributes(entry, BasicFileAttributes.class, NOFOLLOW_LINKS)
+                    .isDirectory()) {
                 found.add(step);
             }
         });

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -103,7 +104,7 @@ public final class DirectoryStore implements Store {
         Path path = path(name);
         // Opening, unlike a stat, makes an NFS client ask the server.
         try (FileChannel file = openForReading(path)) {
-            return Files.isRegularFile(path) ? file.size() : -1;
+            return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile() ? file.size() : -1;
         } catch (IOException failure) {
             requireAbsent("read", path, failure);
             return -1;

@@ -4,6 +4,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Store;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /** When things reached the store, by its own dates. A commit's date is earlier if its writer stood still. Thread-safe. */
@@ -23,6 +24,13 @@ public record StoreDates(Store logFolder) {
                 .orElse(Long.MIN_VALUE);
         boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS && reachBackTo(slot.timeMillis());
         return isLate ? storedMillis : slot.timeMillis();
+    }
+
+    /** The store's date of a slot, if that is clearly earlier than its own. */
+    OptionalLong beforeOwnDate(Log log, Slot slot) {
+        return logFolder.storedMillis(log.nameOf(slot.number())).stream()
+                .filter(millis -> millis < slot.timeMillis() - 2 * RESOLUTION_MILLIS)
+                .findAny();
     }
 
     /** False if the table has been copied since, which dates every object anew. The log's first slot is never deleted. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -152,8 +153,13 @@ public final class Versions {
         long high = Math.max(
                 low, Math.min(newestAt(head, cutoffMillis - 1), head.upkeep().oldestTaggedVersion()));
         // Nearly always the store's date of that version agrees with its own.
-        for (long version = high; low < high; version = (low + high + 1) / 2) {
-            if (storedMillis(head, version) < cutoffMillis) {
+        return lastWhere(low, high, high, version -> storedMillis(head, version) < cutoffMillis);
+    }
+
+    /** The last version that passes, or {@code low}. None passes after one has failed. */
+    private static long lastWhere(long low, long high, long firstTried, LongPredicate passes) {
+        for (long version = firstTried; low < high; version = (low + high + 1) / 2) {
+            if (passes.test(version)) {
                 low = version;
             } else {
                 high = version - 1;
@@ -164,7 +170,7 @@ public final class Versions {
 
     /** Whether the store's date of {@code version} is later than its own, and not yet {@code period} ago. */
     public boolean cameLateWithin(Duration period, TableState head, long version) {
-        return lateMillis(head, version) >= clock.earliestMillis() - period.toMillis();
+        return lateMillis(head, version) >= clock.cutoffMillis(period);
     }
 
     /** The store's date of {@code version}, if that is still known and later than its own. Else long ago. */
@@ -194,11 +200,21 @@ public final class Versions {
                 List.of(Instant.EPOCH, Collections.min(List.of(time, Instant.ofEpochMilli(head.timeMillis())))));
         long version = newestAt(head, bounded.toEpochMilli());
         if (version >= 0) {
-            return version;
+            return version < head.version() && clock.clocksAgree()
+                    ? pastDatesAhead(head, version, bounded.toEpochMilli())
+                    : version;
         }
         throw kept(head).firstSlot() > head.createdSlot()
                 ? gone("The table as of " + time, head)
                 : LedgerlineException.notFound("The table did not exist at " + time + ".");
+    }
+
+    /** A fast clock dates its commit, and all that follow until that date, too late. The store tells when they really came. */
+    private long pastDatesAhead(TableState head, long found, long timeMillis) {
+        return lastWhere(
+                found, head.version(), found + 1, version -> dates.beforeOwnDate(log, slotOf(head, version)).stream()
+                        .anyMatch(millis -> millis <= timeMillis
+                                && newestAt(head, millis + RetentionClock.AGREEMENT_MILLIS) >= found));
     }
 
     /** The slot that holds {@code version}, which must not have been cleaned up. */
@@ -276,7 +292,7 @@ public final class Versions {
     }
 
     private long cutoffMillis(TableState head) {
-        return clock.earliestMillis() - head.definition().retention().toMillis();
+        return clock.cutoffMillis(head.definition().retention());
     }
 
     /** For what lies before the place where the log begins. */

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Log;
@@ -39,14 +40,22 @@ public record TableLog(
         Takeover takeover,
         @Nullable Sequencer term,
         @Nullable TablePin pin) {
+    /** One serves all tables of a store. */
+    public static RetentionClock newClock(Store root, Resources resources) {
+        return new RetentionClock(root, Catalog.FOLDER, resources.clock());
+    }
+
     public static TableLog open(Store root, Binding binding, Resources resources) {
+        return open(root, binding, resources, newClock(root, resources));
+    }
+
+    public static TableLog open(Store root, Binding binding, Resources resources, RetentionClock clock) {
         Storage storage = Storage.in(binding.placement().logFolder(root), resources);
         Log log = new Log(storage, binding);
         Roots roots = new Roots(storage, log);
         History history = new History(storage, log, roots);
         Leadership leadership = new Leadership();
-        Versions versions = new Versions(
-                log, roots, new StoreDates(storage.store()), new RetentionClock(storage.store(), resources.clock()));
+        Versions versions = new Versions(log, roots, new StoreDates(storage.store()), clock);
         SetBackCheck setBack = new SetBackCheck(storage, binding.placement().folder(root), versions.witnesses());
         Head head = new Head(storage, log, history, leadership, setBack);
         return new TableLog(

@@ -1,11 +1,14 @@
 package dev.ledgerline.core.store;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.SteadyClock;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the time for retention from two clocks, this machine's and the store's. A period begins at the later of their
@@ -13,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * unless it sets that clock to the other's time. Thread-safe.
  *
  * <p>The store is asked every few minutes, on the caller's thread. The steady clock carries its answer on in between.
+ * A directory's clock may be this machine's, so there a period must also have been {@linkplain MeasuredTime measured}.
  */
 public final class RetentionClock {
+    private static final Logger LOG = LoggerFactory.getLogger(RetentionClock.class);
     private static final Duration READ_EVERY = Duration.ofMinutes(10);
 
     /** S3 tells whole seconds. Without this allowance, a correct clock would be set back. */
@@ -25,6 +30,9 @@ public final class RetentionClock {
 
     private final Store store;
     private final SteadyClock own;
+    private final String folder;
+    private final MeasuredTime measured;
+    private volatile @Nullable Long recordedUpMillis;
     private final AtomicReference<@Nullable Reading> last = new AtomicReference<>();
 
     /** The store's time, if it tells, when the machine had been up for {@code upMillis}. */
@@ -36,8 +44,11 @@ public final class RetentionClock {
         }
     }
 
-    public RetentionClock(Store store, SteadyClock own) {
+    /** @param folder one that this process may use: empty, or with a closing slash */
+    public RetentionClock(Store store, String folder, SteadyClock own) {
         this.store = store;
+        this.folder = folder;
+        this.measured = new MeasuredTime(store.under(folder + "_clock"), own);
         this.own = own;
     }
 
@@ -56,6 +67,43 @@ public final class RetentionClock {
         return storeMillis.isEmpty() ? ownMillis : Math.min(ownMillis, storeMillis.getAsLong() + RESOLUTION_MILLIS);
     }
 
+    /** A period that began before this time is surely over. */
+    public long cutoffMillis(Duration period) {
+        return earliestMillis() - period.toMillis() - (store.isRemote() ? 0 : measured.unmeasuredMillis(period));
+    }
+
+    /** Whether the store tells the time, and this machine has the same. */
+    public boolean clocksAgree() {
+        OptionalLong storeMillis = storeMillis();
+        return storeMillis.isPresent()
+                && agree(storeMillis.getAsLong(), ownTime(storeMillis).steadyMillis());
+    }
+
+    /** For background work, from the start of the process: a step can be judged only by a reading from before it. */
+    public void tend() {
+        try {
+            storeMillis();
+        } catch (LedgerlineException e) {
+            LOG.debug("The store did not tell the time: {}", e.detail());
+        }
+        Long recorded = recordedUpMillis;
+        if (recorded == null || own.read().upMillis() - recorded > READ_EVERY.toMillis()) {
+            recordMeasuredTime();
+        }
+    }
+
+    /** Lets later processes count the time up to now. A failure can only lengthen a period. */
+    public void recordMeasuredTime() {
+        recordedUpMillis = own.read().upMillis();
+        try {
+            if (!store.isRemote()) {
+                measured.record();
+            }
+        } catch (LedgerlineException e) {
+            LOG.debug("The measured time was not recorded: {}", e.detail());
+        }
+    }
+
     private SteadyClock.Reading ownTime(OptionalLong storeMillis) {
         SteadyClock.Reading now = own.read();
         if (storeMillis.isPresent()
@@ -69,7 +117,7 @@ public final class RetentionClock {
 
     private OptionalLong storeMillis() {
         Reading known = last.get();
-        if (known == null) {
+        if (known == null || (known.millis().isEmpty() && !store.isRemote())) {
             return read(new Reading(OptionalLong.empty(), 0));
         }
         Reading now = known.carriedTo(own.read().upMillis());
@@ -86,26 +134,28 @@ public final class RetentionClock {
 
     private OptionalLong read(Reading before) {
         long askedMillis = own.read().upMillis();
-        OptionalLong told = store.clockMillis("");
+        OptionalLong told = store.clockMillis(folder);
         SteadyClock.Reading now = own.read();
         OptionalLong expected = before.carriedTo(now.upMillis()).millis();
         OptionalLong believed = told.isEmpty()
-                ? told
+                ? expected
                 : OptionalLong.of(withoutStep(told.getAsLong(), now.upMillis() - askedMillis, expected, now));
         last.set(new Reading(believed, now.upMillis()));
         return believed;
     }
 
     /** @param tookMillis how long ago the store may have looked at its clock */
-    private static long withoutStep(long toldMillis, long tookMillis, OptionalLong expected, SteadyClock.Reading now) {
+    private long withoutStep(long toldMillis, long tookMillis, OptionalLong expected, SteadyClock.Reading now) {
         LongPredicate couldBe = millis ->
                 millis >= toldMillis - AGREEMENT_MILLIS && millis <= toldMillis + tookMillis + AGREEMENT_MILLIS;
         if (couldBe.test(now.steadyMillis()) || expected.stream().anyMatch(couldBe)) {
             return toldMillis;
         }
-        // A store that has made the same step as this machine has the same clock.
+        // A directory that has made the same step as this machine has the same clock.
         return expected.orElse(
-                couldBe.test(now.machineMillis()) ? toldMillis - now.machineMillis() + now.steadyMillis() : toldMillis);
+                !store.isRemote() && couldBe.test(now.machineMillis())
+                        ? toldMillis - now.machineMillis() + now.steadyMillis()
+                        : toldMillis);
     }
 
     private static boolean agree(long millis, long otherMillis) {

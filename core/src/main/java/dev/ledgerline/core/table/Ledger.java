@@ -21,7 +21,9 @@ import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -60,6 +62,7 @@ public final class Ledger implements AutoCloseable {
     private final TableLeases leases;
     private final BallastKeeper ballast;
     private final StoreContact contact;
+    private final RetentionClock clock;
     private final PeerRequests peerRequests;
     private final Resignation resignation;
 
@@ -69,11 +72,12 @@ public final class Ledger implements AutoCloseable {
         this.planner = new Planner(resources);
         this.members = new Members(root, resources.platform(), peers::self, peers::greet);
         this.catalog = new Catalog(root, resources);
+        this.clock = TableLog.newClock(root, resources);
         this.tables = new OpenTables(
                 resources,
                 catalog,
                 binding -> new OpenTable(
-                        root, binding, resources, planner, peers, members, () -> maxTailBytes(binding.name())));
+                        root, binding, resources, clock, planner, peers, members, () -> maxTailBytes(binding.name())));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());
@@ -101,6 +105,10 @@ public final class Ledger implements AutoCloseable {
 
     public Resources resources() {
         return resources;
+    }
+
+    RetentionClock clock() {
+        return clock;
     }
 
     public Members members() {
@@ -294,6 +302,7 @@ public final class Ledger implements AutoCloseable {
     public void tidy() {
         migrate();
         checkContact();
+        clock.tend();
         members.tend();
         members.greet();
         follow();

@@ -100,6 +100,10 @@ public final class Maintenance implements AutoCloseable {
     public static Maintenance start(Ledger ledger) {
         Maintenance maintenance = new Maintenance(ledger);
         maintenance.staff();
+        maintenance.loop("clock", Duration.ofSeconds(1), () -> {
+            ledger.clock().tend();
+            return false;
+        });
         maintenance.loop("discover", Duration.ofMillis(500), () -> {
             maintenance.staff();
             ledger.discover();

@@ -29,6 +29,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.StateSize;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.verify.IndexCheck;
 import dev.ledgerline.core.verify.Verifier;
@@ -67,11 +68,12 @@ final class OpenTable {
             Store root,
             Binding binding,
             Resources resources,
+            RetentionClock clock,
             Planner planner,
             Peers peers,
             Members members,
             LongSupplier maxTailBytes) {
-        this.table = TableLog.open(root, binding, resources);
+        this.table = TableLog.open(root, binding, resources, clock);
         if (peers.self().isEmpty()) {
             table.head().serveNoClients();
         }

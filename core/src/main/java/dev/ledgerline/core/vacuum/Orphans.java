@@ -46,14 +46,12 @@ final class Orphans {
 
     /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
     void run(boolean dryRun, Consumer<List<Dated>> delete) {
-        long nowMillis = table.clock().earliestMillis();
-        takeNoted(nowMillis, dryRun, delete);
+        takeNoted(table.clock().cutoffMillis(WriteNotes.PATIENCE) + WriteNotes.PATIENCE.toMillis(), dryRun, delete);
         TableState state = table.current();
         // A stream that is down keeps the names of its uncommitted files in its checkpoint.
-        long oldMillis = nowMillis
-                - Math.max(
-                        WriteNotes.PATIENCE.toMillis(),
-                        state.definition().retention().toMillis());
+        long oldMillis = Math.min(
+                table.clock().cutoffMillis(WriteNotes.PATIENCE),
+                table.clock().cutoffMillis(state.definition().retention()));
         StockFolders folders = StockFolders.of(state.id());
         forEachOld(folders.data(), oldMillis, paths -> {
             // Hadoop stores one beside each file in a directory.

@@ -75,6 +75,9 @@ public final class Vacuum {
 
     public VacuumReport run(boolean dryRun, Consumer<String> deleted, TombstoneLimit limit) {
         table.current().features().requireWritable();
+        if (!dryRun) {
+            table.clock().recordMeasuredTime();
+        }
         return new Pass(dryRun, deleted, limit).run();
     }
 

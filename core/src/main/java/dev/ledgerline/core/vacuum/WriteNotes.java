@@ -45,7 +45,7 @@ public final class WriteNotes {
     public WriteNotes(Store folder, Platform platform) {
         this.folder = folder;
         this.platform = platform;
-        this.clock = new RetentionClock(folder, new SteadyClock(platform));
+        this.clock = new RetentionClock(folder, "", new SteadyClock(platform));
     }
 
     /** Returns the names of the new notes. */

@@ -385,6 +385,10 @@ public final class FaultyStore implements Store {
         return disk.keepsVersions;
     }
 
+    public void hideClock() {
+        disk.clock = OptionalLong::empty;
+    }
+
     /** Gives the store a clock, for all processes. */
     public void setClock(LongSupplier nowMillis) {
         disk.clock = () -> OptionalLong.of(nowMillis.getAsLong());

@@ -10,11 +10,12 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The store has the coordinator's clock, or none, and that clock is set while the coordinator runs. */
+/** The store has the coordinator's clock, or none, and that clock is set, or is wrong from the start. */
 class OnlyClockTest {
     private static final Duration MONTH = Duration.ofDays(30);
     private static final Duration LONGER = Cluster.RETENTION.plusMinutes(1);
@@ -84,6 +85,42 @@ class OnlyClockTest {
         assertThat(vacuum()).isOne();
     }
 
+    @ParameterizedTest(name = "the store tells the time: {0}")
+    @ValueSource(booleans = {false, true})
+    void aStartWithAClockThatIsAheadEndsNothingEarly(boolean storeTells) {
+        shareClock(storeTells);
+        node.ledger.tidy();
+        node.append(1);
+        long removal = node.send(Edit.remove("file-1"), KEYED);
+        cluster.model.apply(Edit.remove("file-1"));
+        node.append(12);
+
+        cluster.clock.setWrongBy(MONTH);
+        Cluster.Node restarted = cluster.start();
+        restarted.table().checkpoint(false);
+        restarted.ledger.tidy();
+        restarted.ledger.compactDue(Compactor.Size.SMALL);
+
+        assertThat(vacuumAt(restarted)).isZero();
+        assertThat(restarted.files(At.version(1))).containsOnlyKeys("file-1");
+        assertThat(restarted.send(Edit.remove("file-1"), KEYED)).isEqualTo(removal);
+
+        cluster.clock.advance(LONGER);
+        assertThat(vacuumAt(restarted)).isOne();
+    }
+
+    @Test
+    void measuredTimeAddsUpOverCommandsAndRestartsOfTheMachine() {
+        node.append(1);
+        node.commit(Edit.remove("file-1"));
+        for (int boot = 0; boot < 3; boot++) {
+            cluster.clock.setWrongBy(Duration.ofDays(boot));
+            assertThat(vacuumAt(cluster.start())).isZero();
+            cluster.clock.advance(LONGER.dividedBy(3));
+            assertThat(vacuumAt(cluster.start())).isEqualTo(boot == 2 ? 1 : 0);
+        }
+    }
+
     private void shareClock(boolean storeTells) {
         if (storeTells) {
             cluster.store.setClock(cluster.clock::nowMillis);
@@ -92,6 +129,10 @@ class OnlyClockTest {
     }
 
     private long vacuum() {
+        return vacuumAt(node);
+    }
+
+    private static long vacuumAt(Cluster.Node node) {
         return node.table().vacuum().run(false, path -> {}).files();
     }
 }

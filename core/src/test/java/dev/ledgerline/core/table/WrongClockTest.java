@@ -11,9 +11,12 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store's clock is right, and the coordinator's is not. */
 class WrongClockTest {
@@ -112,5 +115,55 @@ class WrongClockTest {
         cluster.clock.advance(Cluster.RETENTION.minusMinutes(1));
 
         assertThat(vacuum()).isZero();
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void aClockThatIsPutRightBeforeATableIsOpenedDatesItsCommitsTruly(boolean remote) {
+        cluster.clock.advance(MONTH);
+        cluster.clock.setWrongBy(MONTH.negated());
+        node = remote ? cluster.startRemote("") : cluster.start();
+        if (!remote) {
+            node.ledger.tidy();
+        }
+        cluster.clock.setWrongBy(Duration.ZERO);
+
+        node.commit(Edit.remove("file-1"));
+
+        assertThat(node.table().log().current().timeMillis()).isEqualTo(cluster.clock.nowMillis());
+    }
+
+    @Test
+    void aStoreThatOnceFailedToTellTheTimeIsAskedAgain() {
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.setWrongBy(MONTH);
+        cluster.store.hideClock();
+        node = cluster.start();
+        node.version();
+        cluster.store.setClock(() -> cluster.clock.nanoTime() / 1_000_000);
+
+        assertThat(vacuum()).isZero();
+    }
+
+    @Test
+    void versionsAreFoundByTimeAfterOneCommitUnderAFastClock() {
+        cluster.clock.advance(Duration.ofMinutes(1));
+        cluster.clock.setWrongBy(MONTH);
+        cluster.start().append(1);
+        cluster.clock.setWrongBy(Duration.ZERO);
+        Instant second = Instant.ofEpochMilli(cluster.clock.nowMillis());
+        node = cluster.start();
+        for (int i = 0; i < 2; i++) {
+            cluster.clock.advance(Duration.ofMinutes(1));
+            node.append(1);
+        }
+
+        for (int version = 1; version <= 4; version++) {
+            assertThat(node.table()
+                            .log()
+                            .versions()
+                            .at(node.table().log().current(), second.plusSeconds(60L * version - 90)))
+                    .isEqualTo(version);
+        }
     }
 }
