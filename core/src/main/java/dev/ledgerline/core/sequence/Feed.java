@@ -96,6 +96,10 @@ public final class Feed {
         }
         RecentSlots recent = sequencer.recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
+        if (!isRemote()) {
+            // A follower may serve a slot in flight, which the others must then not go without.
+            head.noteServed(question.after());
+        }
         long last = head.lastSlot();
         if (table.log().terms().newest() > sequencer.ordinal()) {
             // That slot may be a later term's, and the follower would take one of this term for it.

@@ -53,7 +53,7 @@ public final class Head {
     private final Combiner<Probe> probes;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
 
-    /** The last slot that this process has confirmed or may have served. A rebuild can leave the state behind it. */
+    /** The last slot that this process has confirmed, or knows to be served. A rebuild can leave the state behind it. */
     private final AtomicLong lastSlot = new AtomicLong(-1);
 
     private final AtomicReference<@Nullable Runnable> atNextMove = new AtomicReference<>();
@@ -136,7 +136,13 @@ public final class Head {
                 return outcome.get();
             }
         }
-        return work.apply(probe(storage.store().isRemote() ? null : wordAt(peek())));
+        TailReader.Word word = storage.store().isRemote() ? null : wordAt(peek());
+        TableState found = probe(word);
+        if (word != null && found.slot() > word.lastSlot()) {
+            // The question tells the sequencer how far this process is about to serve.
+            wordAt(found);
+        }
+        return work.apply(found);
     }
 
     /** Followers serve a directory's slots before their sequencer has confirmed them, so none may be in flight. */
@@ -332,6 +338,10 @@ public final class Head {
 
     History history() {
         return history;
+    }
+
+    void noteServed(long slot) {
+        lastSlot.accumulateAndGet(slot, Math::max);
     }
 
     long lastSlot() {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -120,6 +122,27 @@ class LostTailTest {
 
     private Cluster.Node start(String address, boolean remote) {
         return remote ? cluster.startRemote(address) : cluster.start(address);
+    }
+
+    @Test
+    void aSlotThatOneFollowerServedBeforeItsSequencerIsMissedByTheOthers() {
+        Cluster.Node sequencer = start("a", false);
+        sequencer.append(1);
+        Cluster.Node early = start("b", false);
+        Cluster.Node late = start("c", false);
+        early.assertCurrent();
+        late.assertCurrent();
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
+            assertThat(early.version()).isEqualTo(2);
+            loseLastSlot();
+
+            assertRefused(ErrorCode.CORRUPT, late::version);
+
+            cluster.store.objects().create(lostName, ByteBuffer.wrap(lostBytes));
+        });
+
+        sequencer.append(1);
+        assertThat(lostName).isNotEmpty();
     }
 
     private void loseLastSlot() {
