@@ -1,25 +1,31 @@
-# With one clock, a step of it ended retention early
+# With one clock, a wrong time ended retention early
 
-Fixed under a running process. A clock that is already wrong when a process starts is outside the fault model.
+Fixed, for a step under a running process and for a clock that is wrong at the start. Broke K6, R5 and K7.
 
-**How it showed.** A directory on the coordinator's own machine, whose clock is set ahead by more than the retention. Vacuum deleted the files of versions
-that were replaced a moment ago. A commit made meanwhile was dated a month ahead, and since dates never go back, so was every later one for that month.
+**Found by** the author; an independent model tester showed the second case.
 
-**Fix.** `SteadyClock` reads the machine's clock once, when the process starts, and counts on monotonically. On Linux both clocks are slewed together, so
-they part only by steps. Steps that add up to half a second are followed. `RetentionClock` treats the store's clock alike: a reading that fits neither the
-last one nor the steady clock is passed over, and a first reading that shows the machine's own step is taken for the same clock. A step that brings one clock to
-the other's time is a correction, and is followed. A file date in the future, which a slot gets during the step, no longer holds its version back.
+**How it showed.** A directory on the coordinator's own machine, whose clock is a month ahead. Vacuum deleted the files of versions that were replaced a moment ago.
 
-**Options.**
+**Cause.** A clock cannot tell its own step from time that has passed.
 
-| | Why not |
+**Fix, under a running process.** `SteadyClock` reads the machine's clock once, and counts on monotonically. Steps that add up to half a second are followed.
+`RetentionClock` treats the store's clock alike. A step that brings one clock to the other's time is a correction, and is followed.
+
+**Fix, across starts.** On a directory a period must also have been measured. The measure is the machine's uptime, which goes on between processes. Coordinators
+every ten minutes, and each vacuum, store the stretch of dates that it has covered. A process goes on with a stretch if its date less its uptime is the same, and else
+begins one. `MeasuredTime` leaves out what lies between stretches, for versions, keys and writers' notes. That also covers a paused virtual machine whose clock is then set.
+
+| Option | Why not |
 | --- | --- |
-| Date commits by the machine's clock, and only expire by the steady one | One commit in the future dates all later ones there. Letting dates go back would end the search by time |
+| Date commits by the machine's clock, and only expire by the steady one | One commit in the future dates all later ones there |
 | Move towards the new time slowly | At 0.1%, a week's retention ends ten minutes early |
-| Count only time that processes have seen pass, also across restarts | Nothing would expire while coordinators are down, or for commands that open the store |
-| Monotonic time alone | It stands still while a laptop sleeps, so commits would be dated hours back. `/proc/uptime` tells a suspension from a step |
+| Count only while a process runs | Nothing would expire for a nightly `vacuum --store` |
+| Ask the operator after a long rest | Cleanup and automatic vacuum have nobody to ask |
+| Monotonic time alone | It stands still while a laptop sleeps. `/proc/uptime` tells a suspension from a step |
 
-**What is left.** A process that starts with its only clock a month ahead sees what it would see after a month's rest. A virtual machine that is paused
-without its kernel's knowledge, and then has its clock set, dates commits too early until the coordinator is restarted; the log warns of it.
+**What is left.** Dates before a store's first stretch are believed, so the clock must be right at the first start after the upgrade. If one process ignores a step
+while another on the same directory starts with it, the time for which both run counts twice at the second.
 
 **Test.** `OnlyClockTest`, and `WrongClockTest` for two clocks.
+
+**Cost.** On a directory, periods grow by the time that the machine was off, and by up to ten minutes for each of its restarts.

@@ -1,0 +1,15 @@
+# A failed `stat` was taken for a lost slot
+
+Fixed. Broke F4 and C18.
+
+**Found by** an independent model tester (`verification/finds/core/11`).
+
+**How it showed.** One `EIO` in a directory stopped a sound table for a moment, with advice to recover it.
+
+**Cause.** `Files.isRegularFile` and `isDirectory` turn every error into false. An object's size and the list of folders used them.
+
+**Fix.** Both read the attributes, and report a failure as the store's.
+
+**Test.** Only that script, which preloads a library: Java cannot make the `stat` of a file fail that it has just opened.
+
+**Cost.** None.

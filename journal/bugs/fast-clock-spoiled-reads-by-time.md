@@ -1,0 +1,17 @@
+# One commit under a fast clock spoiled reads by time
+
+Fixed for every coordinator whose clock agrees with the store's. Broke R1.
+
+**Found by** an independent model tester (`verification/finds/core/07`).
+
+**How it showed.** Version 2 was dated a day ahead, and so was every commit of that day. A plan as of any time in it gave version 1.
+
+**Cause.** A commit is dated by the later of two clocks, which suits retention, and dates never fall. Reads by time used the same dates.
+
+**Fix.** `Versions.at` goes on past the versions that the store got by the wanted time, and over two seconds before their own dates. Between two clocks that disagreed, the reader's decides.
+
+**What is left.** History shows the wrong dates. A coordinator that disagrees with the store cannot tell which is right, and goes by those dates. So does a read from before the date of a table's creation.
+
+**Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`.
+
+**Cost.** A read by time searches the log once more, and asks for one slot's date.
