@@ -36,8 +36,6 @@ public final class Catalog {
     /** People and tools may leave other things among the records. */
     private static final int LISTED = 8;
 
-    private static final int LISTED_MARKERS = 1000;
-
     private final Store root;
     private final Cores cores;
 
@@ -256,10 +254,7 @@ public final class Catalog {
     /** Reads and commits rest on a log's marker alone. A takeover that makes one too late for this finds the object. */
     private void condemn(CatalogRecord record, Placement log) {
         Envelope.WITNESS.create(root, condemnationOf(record), "");
-        List<String> markers = root.list(log.logPath() + "/" + Placement.MARKERS, "", LISTED_MARKERS);
-        if (!markers.isEmpty()) {
-            root.delete(markers);
-        }
+        new TermMarkers(log.logFolder(root)).endAll();
     }
 
     boolean isCondemned(CatalogRecord record) {
