@@ -61,6 +61,13 @@ final class CoordinatorCommand implements Callable<Integer> {
             description = "Its PEM private key (LEDGERLINE_TLS_KEY).")
     private @Nullable Path key;
 
+    @Option(
+            names = "--plain-http",
+            defaultValue = "${env:LEDGERLINE_PLAIN_HTTP:-false}",
+            fallbackValue = "true",
+            description = "Take tokens without TLS off loopback, on a trusted network (LEDGERLINE_PLAIN_HTTP=true).")
+    private boolean plainHttp;
+
     @Override
     public Integer call() {
         try (Coordinator coordinator = Coordinator.start(config())) {
@@ -82,7 +89,8 @@ final class CoordinatorCommand implements Callable<Integer> {
                 .withAdvertisedUrl(advertise)
                 .withSpillCapBytes(local.spillCapBytes())
                 .withTokenFile(tokenFile)
-                .withTls(tls());
+                .withTls(tls())
+                .withPlainHttp(plainHttp);
     }
 
     private CoordinatorConfig.@Nullable Tls tls() {

@@ -1,5 +1,6 @@
 package dev.ledgerline.server;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.members.Members;
@@ -74,6 +75,10 @@ public final class Coordinator implements AutoCloseable {
         Tokens tokens = config.tokenFile() == null ? null : new Tokens(config.tokenFile());
         Guard guard = new Guard(tokens, address.isLoopback(), address.hosts());
         CoordinatorConfig.Tls pem = config.tls();
+        if (pem == null && !address.isLoopback() && !config.plainHttp()) {
+            throw LedgerlineException.badRequest("Tokens would cross the network in the clear. Give --tls-cert and"
+                    + " --tls-key, or pass --plain-http if nobody else can read that network.");
+        }
         SSLContext tls = pem == null ? null : PemFiles.toContext(pem.certificate(), pem.key());
         Admission admission = Admission.forHeap(config.heapBytes(), Stores.isRemote(config.store()));
         RequestMetrics requests = new RequestMetrics();
@@ -132,9 +137,6 @@ public final class Coordinator implements AutoCloseable {
             ticker.every(Duration.ofSeconds(1), tokens::reload);
         }
         LOG.info("Serving {} at {} with {} of heap", ledger.location(), url, Sizes.describe(config.heapBytes()));
-        if (!address.isLoopback() && tls == null) {
-            LOG.warn("Tokens cross the network in the clear. Give --tls-cert and --tls-key unless it is private.");
-        }
     }
 
     /** Where clients and other coordinators reach this one, without a trailing slash. */

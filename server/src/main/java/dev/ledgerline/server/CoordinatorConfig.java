@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param spillCapBytes bounds everything under {@code localDir}
  * @param heapBytes how much of the Java heap this coordinator may fill
  * @param tokenFile lines of {@code read|write|admin TOKEN}; required unless {@code listen} is a loopback address
+ * @param plainHttp whether it may take tokens without {@code tls} beyond loopback
  */
 public record CoordinatorConfig(
         String store,
@@ -22,7 +23,8 @@ public record CoordinatorConfig(
         long spillCapBytes,
         long heapBytes,
         @Nullable Path tokenFile,
-        @Nullable Tls tls) {
+        @Nullable Tls tls,
+        boolean plainHttp) {
 
     /** A certificate chain and its private key, both as PEM files. */
     public record Tls(Path certificate, Path key) {}
@@ -30,30 +32,41 @@ public record CoordinatorConfig(
     /** A free loopback port, a spill cap of 20 GiB and the whole heap. */
     public static CoordinatorConfig of(String store, Path localDir) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        return new CoordinatorConfig(store, localDir, "127.0.0.1:0", null, 20L << 30, heapBytes, null, null);
+        return new CoordinatorConfig(store, localDir, "127.0.0.1:0", null, 20L << 30, heapBytes, null, null, false);
     }
 
     public CoordinatorConfig withListen(String listen) {
-        return new CoordinatorConfig(store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls);
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
     }
 
     public CoordinatorConfig withAdvertisedUrl(@Nullable String advertisedUrl) {
-        return new CoordinatorConfig(store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls);
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
     }
 
     public CoordinatorConfig withSpillCapBytes(long spillCapBytes) {
-        return new CoordinatorConfig(store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls);
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
     }
 
     public CoordinatorConfig withHeapBytes(long heapBytes) {
-        return new CoordinatorConfig(store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls);
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
     }
 
     public CoordinatorConfig withTokenFile(@Nullable Path tokenFile) {
-        return new CoordinatorConfig(store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls);
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
     }
 
     public CoordinatorConfig withTls(@Nullable Tls tls) {
-        return new CoordinatorConfig(store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls);
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+    }
+
+    public CoordinatorConfig withPlainHttp(boolean plainHttp) {
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
     }
 }

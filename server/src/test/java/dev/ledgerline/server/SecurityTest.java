@@ -37,6 +37,18 @@ class SecurityTest {
     }
 
     @Test
+    void aCoordinatorTakesNoTokenInTheClearBeyondLoopbackUnlessItIsTold() throws IOException {
+        // No machine has this address, so nothing comes to listen there.
+        CoordinatorConfig config = CoordinatorConfig.of(folder.resolve("store").toString(), folder.resolve("local"))
+                .withListen("192.0.2.1:0")
+                .withTokenFile(Files.writeString(folder.resolve("tokens"), TOKENS));
+
+        assertThatThrownBy(() -> Coordinator.start(config)).hasMessageContainingAll("--tls-cert", "--plain-http");
+        assertThatThrownBy(() -> Coordinator.start(config.withPlainHttp(true)))
+                .hasMessageContaining("Choose another with --listen");
+    }
+
+    @Test
     void everyRouteDemandsItsRole() throws IOException {
         try (Served served = withTokens(TOKENS)) {
             for (Route route : served.coordinator().routes()) {

@@ -33,18 +33,19 @@ public final class Tokens {
     private static final int MAX_ADMIN_LENGTH = 7_000;
 
     private static final Pattern LINE = Pattern.compile(
-            "(?i)(read|append|write|admin)\\s+([\\p{Graph}&&[^#]]{" + MIN_LENGTH + ",})((?:\\s+[^\\s#]+)*+)(\\s+#.*)?");
+            "(?i)(read|append|write|admin)\\s+([\\p{Graph}&&[^#]]{" + MIN_LENGTH + ",})((?:\\s+[^\\s#]+)*+)");
     private static final Pattern NAME = Pattern.compile("name=[\\w.@-]{1,64}");
     private static final Pattern TABLES = Pattern.compile("tables=[\\w.-]+\\*?(,[\\w.-]+\\*?)*+");
 
     private final Path file;
     private volatile List<Token> tokens;
     private String lastComplaint = "";
+    private List<String> lastLines = List.of("");
 
     /** Reads the file, and refuses one that cannot be used. */
     public Tokens(Path file) {
         this.file = file;
-        this.tokens = read();
+        this.tokens = parse(readLines());
     }
 
     /** What this token allows, or null. The time that it takes does not depend on how much of a guess is right. */
@@ -66,38 +67,72 @@ public final class Tokens {
         return tokens.stream()
                 .filter(Token::isAdmin)
                 .limit(MOST_SHOWN)
-                .map(token -> new String(token.bytes, StandardCharsets.UTF_8))
+                .map(Token::text)
                 .toList();
     }
 
-    /** Takes up changes to the file. If it has become unusable, the tokens stay as they were. */
+    /** Takes up changes to the file. A mistake in it keeps no removed token valid. */
     public synchronized void reload() {
         try {
-            List<Token> current = read();
-            if (!current.equals(tokens)) {
-                tokens = current;
-                LOG.info("Read {} tokens from {}", current.size(), file);
+            List<String> lines = readLines();
+            // A faulty file that has just changed may only be half written.
+            boolean isSettled = lines.equals(lastLines);
+            lastLines = lines;
+            if (isSettled && !lastComplaint.isEmpty()) {
+                take(salvage(lines));
             }
+            take(parse(lines));
             lastComplaint = "";
         } catch (LedgerlineException e) {
             if (!e.detail().equals(lastComplaint)) {
-                LOG.warn("Keeping the old tokens. {}", e.detail());
+                LOG.warn("Mend the token file before the next start. {}", e.detail());
             }
             lastComplaint = e.detail();
         }
     }
 
-    private List<Token> read() {
-        List<String> lines;
-        try {
-            lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
-        } catch (IOException e) {
-            throw LedgerlineException.badRequest("Cannot read the token file " + file + " as UTF-8 text: " + e);
+    private void take(List<Token> current) {
+        if (!current.equals(tokens)) {
+            tokens = current;
+            LOG.info("Read {} tokens from {}", current.size(), file);
         }
+    }
+
+    /** Comments count as empty lines. Tokens are ASCII, so it does not matter what else is not UTF-8. */
+    private List<String> readLines() {
+        try {
+            return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+                    .replace("\uFEFF", "")
+                    .lines()
+                    .map(line -> line.replaceFirst("(^|\\s)#.*", "").strip())
+                    .toList();
+        } catch (IOException e) {
+            throw LedgerlineException.badRequest("Cannot read the token file " + file + ": " + e);
+        }
+    }
+
+    /** The tokens of the sound lines, and those in force that a faulty line still has. */
+    private List<Token> salvage(List<String> lines) {
+        List<Token> found = new ArrayList<>();
+        for (String line : lines) {
+            try {
+                found.add(parse(line, 0));
+            } catch (LedgerlineException faulty) {
+                List<String> words = List.of(line.split("\\s+", -1));
+                tokens.stream().filter(token -> words.contains(token.text())).forEach(found::add);
+            }
+        }
+        return found.stream()
+                .filter(token -> tokens.contains(token) || found.stream().noneMatch(token::contradicts))
+                .distinct()
+                .toList();
+    }
+
+    private List<Token> parse(List<String> lines) {
         List<Token> found = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
-            String line = lines.get(i).strip();
-            if (!line.isEmpty() && !line.startsWith("#")) {
+            String line = lines.get(i);
+            if (!line.isEmpty()) {
                 Token token = parse(line, i + 1);
                 if (found.stream().anyMatch(token::contradicts)) {
                     throw LedgerlineException.badRequest("Line " + (i + 1) + " of " + file
@@ -118,7 +153,7 @@ public final class Tokens {
         if (!words.matches()) {
             throw LedgerlineException.badRequest("Line " + number + " of " + file
                     + " must be read, append, write or admin, then a token of at least " + MIN_LENGTH
-                    + " characters. `openssl rand -hex 32` makes one.");
+                    + " characters, as UTF-8 text. `openssl rand -hex 32` makes one.");
         }
         Role role = Role.valueOf(words.group(1).toUpperCase(Locale.ROOT));
         if (role == Role.ADMIN && words.group(2).length() > MAX_ADMIN_LENGTH) {
@@ -159,6 +194,10 @@ public final class Tokens {
 
         boolean contradicts(Token other) {
             return Arrays.equals(bytes, other.bytes) && !access.tables().equals(other.access.tables());
+        }
+
+        String text() {
+            return new String(bytes, StandardCharsets.UTF_8);
         }
 
         boolean isAdmin() {
