@@ -1,6 +1,6 @@
 # A copy that was held up past `keyRetention` was applied twice
 
-Fixed for every client that states its position. Breaks B4.
+Fixed. Listed as admin/23 and J12. Breaks B4.
 
 **Found by** the independent check of the clients' record.
 
@@ -21,5 +21,7 @@ slot whose key it has forgotten. No clock takes part. The keys of creates and dr
 
 **Cost.** One header each way. One `GET` before a client's first keyed write to a table, unless it has read the table, and after a long pause.
 
-**What is left.** A request with only a key that waits whole is the same bytes as a new use of an expired key. No coordinator can tell them apart,
-so that is a limit of the fault model.
+**Without a position or an age,** a held copy is the same bytes as a new write. So the receipt of such a commit, restore or alteration, or of its refusal,
+moves to a run that never expires (`LastingKeys`). It lies under the key and the body's checksum together, so the key can still be used again with other actions.
+Only such requests look into those runs. Each costs about 40 bytes in the store for good. `OneOutcomeTest.anUndatedCopyGetsItsFirstAnswerHoweverLateItIs` shows it.
+Refusing these requests would have broken every plain HTTP writer. A merge's opening is not kept so: a late copy opens a merge, which makes no version until somebody commits it.

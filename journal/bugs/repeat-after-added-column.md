@@ -1,27 +1,18 @@
-# A repeat was refused after a column had been added
+# A repeat was refused after a change of columns
 
-Fixed. Listed as log/01 and record/01. Breaks C3.
+Fixed. Listed as log/01, record/01, commits/01, commits/05 and J42. Breaks C3.
 
-**Found by** the independent test of the log.
+**Found by** independent model testers, in two releases.
 
-**How it showed.** The same bytes with the same key got `bad_request`, "Nothing was written", while their files were
-live.
+**How it showed.** The same bytes with the same key got `bad_request`, "Nothing was written", while their files were live. It took a column that was added, renamed, dropped or widened
+during the first upload, or before that copy's version expired.
 
-**Cause.** The digest is of parsed values, and statistics of unknown columns are skipped. With the new column the text
-had another digest, or did not parse.
+**Cause.** The digest is of parsed values. Under other columns the text had another digest, or did not parse.
 
-**Fix.** A repeat is read by the columns of the version that its key has. If that version has expired, or the column
-came while the first copy was on its way, the repeat's digest is worked out again for each number of columns that the
-table can have had.
+**Fix.** The receipt also holds a checksum of the text, and [one place](../one-outcome.md) decides. A repeat that cannot be parsed is still read to its end, for its checksum.
 
-**Test.** `OneOutcomeTest`, the four tests of added columns.
+**Test.** `OneOutcomeTest.aRepeatIsKnownIfTheColumnsChangedWhileTheFirstCopyWasRead` and `aRepeatIsKnownAfterItsColumnsHaveChangedAndExpired`.
 
-**Cost.** A large commit looks for its key once more, before it is parsed. Small commits pay only when they are refused.
-One case stays: statistics of the wrong kind for the new column, in a repeat whose first copy has expired or has not
-landed yet, are a parse error.
+**Cost.** Up to 17 bytes for each key. A keyed commit with a bad line is refused by the sequencer, and so gets `busy` while there is none.
 
-**Tried and failed.** Leaving statistics out of the digest would have accepted other actions under a used key, and would
-not have matched stored receipts.
-
-The first form of the fix read runs of keys outside the repair of damage, so a damaged one made a commit `corrupt`. Seeds
-58 and 86 of the simulation showed that.
+**Tried and failed.** Working the digest out again for each number of columns that the table can have had. That knew only added columns.

@@ -1,5 +1,6 @@
 package dev.ledgerline.api;
 
+import java.util.function.Supplier;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -57,5 +58,16 @@ public class LedgerlineException extends RuntimeException {
     /** The table's version when a conflict was found. */
     public OptionalLong currentVersion() {
         return currentVersion == null ? OptionalLong.empty() : OptionalLong.of(currentVersion);
+    }
+
+    /** Runs a step that follows a write's commit point. If the system fails there, it must not say that nothing was written. */
+    public static <T extends @Nullable Object> T afterWriting(String written, Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (LedgerlineException e) {
+            throw e.code().status() < 500
+                    ? e
+                    : new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, written + ", but reading it back failed: " + e.detail(), e);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.cli;
 
+import org.jspecify.annotations.Nullable;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
@@ -30,11 +31,11 @@ final class RestoreCommand extends TableCommand {
         }
         TableInfo newest = table.describe();
         TableClient same = table.withId(newest.id());
-        Long given = at.at().version();
-        long earlier = given != null ? given : same.describe(at.at()).version();
-        List<String> added = columnsAddedSince(earlier, same, newest);
-        long restored = Progress.during("Restoring", () -> same.restore(earlier, write.options()));
-        output.printVersion("Restored version " + earlier + " as", restored);
+        TableInfo earlier = describeIfKept(same);
+        long restored = Progress.during("Restoring", () -> same.restore(at.at(), write.options()));
+        Long version = earlier == null ? at.at().version() : (Long) earlier.version();
+        output.printVersion(version == null ? "Restored as" : "Restored version " + version + " as", restored);
+        List<String> added = earlier == null ? List.of() : newest.definition().columnsNotIn(earlier.definition());
         if (!added.isEmpty()) {
             System.err.println("A restore does not remove columns, so these stay although version " + earlier
                     + " lacked them: " + String.join(", ", added) + ".");
@@ -42,15 +43,14 @@ final class RestoreCommand extends TableCommand {
     }
 
     /** Only the restore itself may refuse an expired version, since this may be its repeat. */
-    private static List<String> columnsAddedSince(long version, TableClient table, TableInfo newest) {
+    private @Nullable TableInfo describeIfKept(TableClient table) {
         try {
-            return newest.definition()
-                    .columnsNotIn(table.describe(At.version(version)).definition());
+            return table.describe(at.at());
         } catch (LedgerlineException e) {
-            if (e.code() != ErrorCode.VERSION_EXPIRED) {
+            if (e.code() != ErrorCode.VERSION_EXPIRED && e.code() != ErrorCode.NOT_FOUND) {
                 throw e;
             }
-            return List.of();
+            return null;
         }
     }
 }

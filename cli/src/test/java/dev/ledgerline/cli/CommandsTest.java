@@ -1,5 +1,6 @@
 package dev.ledgerline.cli;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -211,13 +212,15 @@ class CommandsTest {
         String[] alter = {"alter", table, "--retention", "1s", "--idempotency-key", "shorten", "--json"};
         commit(REMOVE_LIGHT);
         String restored = product.output(restore);
+        String[] byTime = {"restore", table, "--timestamp", Instant.now().toString(), "--idempotency-key", "then", "--json"};
+        String restoredByTime = product.output(byTime);
         String altered = product.output(alter);
-        for (int asked = 0; product.run("describe", table, "--version", "1").status() == 0; asked++) {
-            assertThat(asked).as("looks at version 1 before it expired").isLessThan(100);
+        for (int asked = 0; product.run("describe", table, "--timestamp", byTime[3]).status() == 0; asked++) { assertThat(asked).as("looks at that version before it expired").isLessThan(100);
         }
 
         assertThat(product.output(restore)).isEqualTo(restored);
-        assertThat(product.output(alter)).isEqualTo(altered);
+        assertThat(product.output(byTime)).isEqualTo(restoredByTime);
+assertThat(product.output(alter)).isEqualTo(altered);
     }
 
     @Test

@@ -78,7 +78,7 @@ public final class MergeClient {
     /** The same, stating {@link dev.ledgerline.api.CommitOptions#byRow}. */
     public long commit(@Nullable Position storedAfter, boolean byRow) {
         try {
-            return routes.version(routes.write("POST", route + "/commit")
+            return routes.version(TableRoutes.keyed(routes.write("POST", route + "/commit"), null)
                     .query("storedAfter", storedAfter)
                     .query("byRow", byRow ? true : null)
                     .lengthy());

@@ -1,5 +1,6 @@
 package dev.ledgerline.client;
 
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
@@ -334,9 +335,18 @@ public final class TableClient {
      * options it takes the key, the version, the operation and the author, and is refused with any other.
      */
     public long restore(long version, CommitOptions options) {
+        return restore(At.version(version), options);
+    }
+
+    /** The same for a time or a tag. A repeat gets its first answer, whatever that stands for by then. */
+    public long restore(At at, CommitOptions options) {
+        Map<String, Object> which = new HashMap<>();
+        which.compute("version", (name, none) -> at.version());
+        which.compute("timestamp", (name, none) -> at.timestamp());
+        which.compute("tag", (name, none) -> at.tag());
         return routes.keyedChange(
                 commitRequest("/restore", options)
-                        .json(Map.of("version", version))
+                        .json(which)
                         .lengthy(),
                 options.idempotencyKey(),
                 false,

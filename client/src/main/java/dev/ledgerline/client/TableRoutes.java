@@ -194,7 +194,7 @@ record TableRoutes(
     }
 
     /** Gives a write the key that makes it safe to send again, minting one if the caller has none. */
-    private static Request keyed(Request request, @Nullable String key) {
+    static Request keyed(Request request, @Nullable String key) {
         return request.header(
                 Transport.IDEMPOTENCY_KEY, key == null ? UUID.randomUUID().toString() : key);
     }

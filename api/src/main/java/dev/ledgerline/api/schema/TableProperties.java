@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's named texts. Ledgerline gives a meaning to those named here, and keeps any others as they are. */
 public final class TableProperties {
-    /** {@code serializable}, or {@code default}: the isolation of Spark's statements that ask for none. */
+    /** {@code serializable}, or {@code default}: the least isolation of every write that changes rows after a read. */
     public static final String ISOLATION = "isolation";
 
     /** {@code true} lets Iceberg's own writers append through the catalog. */

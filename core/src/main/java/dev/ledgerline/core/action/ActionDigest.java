@@ -32,28 +32,22 @@ public final class ActionDigest {
         return of(rows, REMOVE);
     }
 
-    /** Adds to each {@code sums[n]} the digest that the rows would have in a table with only its first n leaves. */
-    public static void sumAddsByLeaves(RowBatch rows, long[] sums) {
-        long[] hashes = ofEntries(rows);
-        rows.streams().stream()
-                .filter(stream -> stream.equals(StreamId.NUM_RECORDS) || stream.role() == StreamId.Role.PARTITION)
-                .forEach(stream -> fold(rows.vector(stream), stream.code(), hashes));
-        Map<Integer, List<StreamId>> byLeaf = rows.streams().stream()
-                .filter(stream -> stream.role().isOfLeaf())
-                .collect(Collectors.groupingBy(StreamId::column));
-        for (int leaves = 0; leaves < sums.length; leaves++) {
-            sums[leaves] += sum(hashes, ADD);
-            byLeaf.getOrDefault(leaves, List.of()).forEach(stream -> fold(rows.vector(stream), stream.code(), hashes));
-        }
+    /** Of the paths alone, so the same whatever columns the actions are read by. */
+    public static long ofPaths(RowBatch adds, RowBatch removes) {
+        return sum(ofPaths(adds), ADD) + sum(ofPaths(removes), REMOVE);
+    }
+
+    private static long[] ofPaths(RowBatch rows) {
+        long[] paths = new long[rows.rows()];
+        fold(rows.paths(), -1, paths);
+        return paths;
     }
 
     /**
      * Of the paths and those statistics alone, for comparing entries. A decimal's bounds count the same before and after
      * it is widened.
      */
-    public static long ofStatistics(RowBatch rows, Predicate<StreamId> among) {
-        long[] hashes = new long[rows.rows()];
-        fold(rows.paths(), -1, hashes);
+    public static long ofStatistics(RowBatch rows, Predicate<StreamId> among) { long[] hashes = ofPaths(rows);
         for (StreamId stream : rows.streams()) {
             if (among.test(stream)) {
                 Vector values = rows.vector(stream);
@@ -106,8 +100,7 @@ public final class ActionDigest {
     }
 
     private static long[] ofEntries(RowBatch rows) {
-        long[] hashes = new long[rows.rows()];
-        fold(rows.paths(), -1, hashes);
+        long[] hashes = ofPaths(rows);
         fold(rows.sizes(), -2, hashes);
         fold(rows.modificationTimes(), -3, hashes);
         fold(rows.flags(), -4, hashes);

@@ -46,7 +46,8 @@ public final class ActionSchema {
     private final @Nullable String misleadingName;
     private final List<Integer> mayBeNarrow;
     private final ActionSchema unstated;
-    private int retainedBytes;
+    private final int schemaId;
+private int retainedBytes;
 
     private ActionSchema(TableDefinition table, Dialect dialect) {
         this(table, dialect, List.of());
@@ -57,6 +58,7 @@ public final class ActionSchema {
         this.mayBeNarrow = mayBeNarrow;
         this.misleadingName = table.misleadingName().orElse(null);
         this.dialect = dialect;
+this.schemaId = table.schemaId();
         this.root = table.root();
         doubtfulNullCounts = dialect.isFromDelta() ? DeltaNullCounts.doubtful(table) : Set.of();
         streams.add(StreamId.NUM_RECORDS);
@@ -108,7 +110,11 @@ public final class ActionSchema {
         return new ActionSchema(table, Dialect.IMPORTED);
     }
 
-    /** Every stream that this table's rows can have. Do not change the list. */
+    public int schemaId() {
+return schemaId;
+}
+
+/** Every stream that this table's rows can have. Do not change the list. */
     public List<StreamId> streams() {
         return streams;
     }

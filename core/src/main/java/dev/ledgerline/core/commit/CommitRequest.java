@@ -1,5 +1,6 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaId that of the columns that its actions were read by, if the table may have had others by then
  * @param checkedSlot as of which it was too young for its key to have been forgotten
  * @param stock if one of Iceberg's writers sent it
+ * @param sent null without a client's key
  */
 public record CommitRequest(
         String tableId,
@@ -43,7 +45,7 @@ public record CommitRequest(
         boolean imported,
         @Nullable Integer schemaId,
         @Nullable Long checkedSlot,
-        @Nullable StockAppend stock) {
+        @Nullable StockAppend stock, @Nullable Sent sent, @Nullable Objection objection) {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final Pattern FINGERPRINT = Pattern.compile("\\p{Graph}{1,64}");
 
@@ -71,7 +73,7 @@ public record CommitRequest(
                     "A commit's where and isolation describe a read, so give its readVersion too.");
         }
         return new CommitRequest(
-                tableId, change, options, keyOf(options, platform), null, null, null, false, null, null, null);
+                tableId, change, options, keyOf(options, platform), null, null, null, false, null, null, null, null, null);
     }
 
     public static String keyOf(CommitOptions options, Platform platform) {
@@ -80,7 +82,7 @@ public record CommitRequest(
 
     public static CommitRequest ofMerge(String tableId, Change change, CommitOptions options, RunId merge) {
         return new CommitRequest(
-                tableId, change, options, keyOfMerge(merge), null, null, merge, false, null, null, null);
+                tableId, change, options, keyOfMerge(merge), null, null, merge, false, null, null, null, null, null);
     }
 
     public static String keyOfMerge(RunId merge) {
@@ -99,49 +101,50 @@ public record CommitRequest(
 
     public CommitRequest checkedAt(long slot) {
         return new CommitRequest(
-                tableId, change, options, key, alteration, restoredVersion, merge, imported, schemaId, slot, stock);
+                tableId, change, options, key, alteration, restoredVersion, merge, imported, schemaId, slot, stock, sent, objection);
+    }
+
+    public CommitRequest sentAs(Sent how) {
+        return options.idempotencyKey() == null
+                ? this
+                : new CommitRequest(tableId, change, options, key, alteration, restoredVersion, merge, imported, schemaId, checkedSlot, stock, how, objection);
+    }
+
+    /** The same without its actions. It gets {@code refusal}, unless it is a repeat. */
+    public CommitRequest objecting(LedgerlineException refusal) {
+        Change nothing = new Change(List.of(), List.of(), false, change.digest());
+        Objection reason = new Objection(refusal.code(), refusal.detail());
+        return new CommitRequest(tableId, nothing, options, key, null, null, merge, false, schemaId, null, null, sent, reason);
     }
 
     public CommitRequest fromStockWriter(StockAppend append) {
         requireShort(
                 "name of the stream",
                 append.progress() == null ? null : append.progress().app());
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, null, null, append);
+        return new CommitRequest(tableId, change, options, key, null, null, null, false, null, null, append, null, null);
     }
 
     public CommitRequest importing() {
-        return new CommitRequest(tableId, change, options, key, alteration, null, null, true, null, null, null);
+        return new CommitRequest(tableId, change, options, key, alteration, null, null, true, null, null, null, null, null);
     }
 
     public CommitRequest readBySchema(int id) {
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, id, null, null);
+        return new CommitRequest(tableId, change, options, key, null, null, null, false, id, null, null, sent, null);
     }
 
     public CommitRequest altering(TableChange how) {
         Change nothing = new Change(
                 List.of(), List.of(), false, digestOf(new String(Json.toBytes(how), StandardCharsets.UTF_8)));
-        return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null, null, null);
+        return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null, null, null, null, null);
     }
 
     /** The sequencer works the actions out, and a repeat would have others, so the digest is of the version. */
     public CommitRequest restoring(long version) {
         Change actions = new Change(List.of(), List.of(), true, digestOf("restore " + version));
-        return new CommitRequest(tableId, actions, options, key, null, version, null, false, null, null, null);
+        return new CommitRequest(tableId, actions, options, key, null, version, null, false, null, null, null, null, null);
     }
 
-    /** The answer to this request, given that an earlier commit had its key. */
-    public CommitResult resultFrom(Receipt earlier) {
-        if (stock != null) {
-            // Its manifests may be gone by now, so a repeat is known by its key alone.
-            return new CommitResult(earlier.version(), earlier.outcome() instanceof Outcome.Skipped);
-        }
-        CommitResult result = earlier.answerTo(change.digest());
-        if (result == null) {
-            throw LedgerlineException.badRequest("This Idempotency-Key was used for version " + earlier.version()
-                    + ", with other actions. Nothing was written. Give each commit a key of its own.");
-        }
-        return result;
-    }
+    
 
     /** Whether a coordinator made its runs for this request, so that no other commit can have them. */
     boolean isFromLines() {

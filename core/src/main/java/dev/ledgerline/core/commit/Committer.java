@@ -76,7 +76,7 @@ public final class Committer {
             CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.restoredVersion() != null) {
             checkpointer.relieve(0);
-            return Pending.done(CommitResult.at(new Restore(table, gate, request, request.restoredVersion()).run()));
+            return Pending.done(new Restore(table, gate, request, request.restoredVersion()).run());
         }
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
@@ -96,9 +96,7 @@ public final class Committer {
         private final Change change;
         private final long inlineBytes;
         private final CommitOptions options;
-        private final KeySearch key;
-        private final KeyAbsence absence;
-        private final LastingRefusal refusal;
+        private final WriteOutcome outcome;
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
         private final Replacements replacements;
@@ -113,17 +111,14 @@ public final class Committer {
         private @Nullable LedgerlineException expired;
 
         private boolean isCovered;
-        private long preparedMillis;
-        private CommitResult result = CommitResult.at(0);
+        
 
         Attempt(CommitRequest request, @Nullable ReadCheck readCheck) {
             this.request = request;
             this.change = request.change();
             this.inlineBytes = change.inlineBytes();
             this.options = request.options();
-            this.key = new KeySearch(table.storage(), request.key());
-            this.absence = new KeyAbsence(table, request);
-            this.refusal = new LastingRefusal(table.storage(), request);
+            this.outcome = new WriteOutcome(table, request);
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
             this.replacements = new Replacements(table.storage(), request, resolution);
@@ -138,10 +133,9 @@ public final class Committer {
         Pending<CommitResult> begin() {
             Pending<?> decided = table.sequencer().begin(this);
             // What the sender does about a refusal may block.
-            return new Pending<>(decided.smooth().thenApply(smooth -> smooth && !refusal.isDecided()), () -> {
+            return new Pending<>(decided.smooth().thenApply(smooth -> smooth && !outcome.isRefusal()), () -> {
                 decided.finish();
-                refusal.passOn();
-                return result;
+                return outcome.answer();
             });
         }
 
@@ -161,17 +155,14 @@ public final class Committer {
             }
         }
 
-        /** Whether the answer needs no look at the actions. */
-        private boolean isDecided(TableState state) {
-            return !request.isFor(state) || key.findIn(state.layout()) != null || refusal.findIn(state) != null;
-        }
+        
 
         @Override
         public void prepare(TableState recent) {
-            if (isDecided(recent) || isStale(recent)) {
+            if (outcome.isDecidedIn(recent) || isStale(recent) || request.objection() != null) {
                 return;
             }
-            absence.noteIn(recent);
+            outcome.noteNewIn(recent);
             checkpointer.relieve(inlineBytes);
             TableState state = resolution.paths() <= FEW_PATHS
                     ? table.storage().resources().cores().inTurn(this::lookUp)
@@ -197,7 +188,7 @@ public final class Committer {
             }
             replacements.judge(state, readCheck);
             gate.pass();
-            preparedMillis = table.clock().latestMillis();
+            outcome.notePrepared();
         }
 
         private boolean hasReadOtherColumns(TableState state) {
@@ -207,8 +198,7 @@ public final class Committer {
         /** Takes the newest state and returns it, since the commit may have waited. */
         private TableState lookUp() {
             TableState state = table.head().peek();
-            key.findIn(state.layout());
-            refusal.findIn(state);
+            outcome.isDecidedIn(state);
             resolution.prepare(state.files());
             return state;
         }
@@ -244,7 +234,7 @@ public final class Committer {
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS)
                     && (isStale(draft) || replacements.isPreparedFor(draft));
-            return quick || isDecided(draft);
+            return quick || outcome.isDecidedIn(draft) || request.objection() != null;
         }
 
         @Override
@@ -254,22 +244,7 @@ public final class Committer {
 
         @Override
         public List<Entry> decide(TableState draft) {
-            refusal.forget();
-            table.requireSame(draft, request.tableId());
-            // The key comes before any conflict: a repeated remove would find its own path dead.
-            Receipt earlier = key.findIn(draft.layout());
-            if (earlier != null) {
-                result = request.resultFrom(earlier);
-                return List.of();
-            }
-            absence.requireCertain();
-            long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
-            if (request.schemaId() != null
-                    && request.schemaId() != draft.definition().schemaId()) {
-                // No outcome yet: the sender reads the actions again.
-                throw conflict("The table's columns have changed since the actions were read.", draft);
-            }
-            return refusal.decide(draft, timeMillis, () -> decideAnew(draft, timeMillis));
+            return outcome.decide(draft, timeMillis -> decideAnew(draft, timeMillis));
         }
 
         private List<Entry> decideAnew(TableState draft, long timeMillis) {
@@ -279,15 +254,15 @@ public final class Committer {
                     ? epoch != null && isRepeat(epoch, draft)
                     : stock.isRepeat(draft, change.addCount(), liveAdds(draft));
             if (isRepeat) {
-                result = new CommitResult(draft.version(), true);
-                return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis));
+                
+                return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis, request.sent()));
             }
             requireAdmissible(draft);
             Replacements.Verdict joined = replacements.require(draft, readCheck);
             Long revived = revivals.countIn(draft);
-            result = CommitResult.at(draft.version() + 1);
+            
             Entry commit = new Entry.Commit(
-                    result.version(),
+                    draft.version() + 1,
                     timeMillis,
                     request.operation(joined.vectors() != null),
                     options.author(),
@@ -303,7 +278,7 @@ public final class Committer {
                     joined.vectors(),
                     options.mergeKey(),
                     request.kind(),
-                    revived == null ? null : new Entry.Effect(revived, joined.marked(), joined.restated()));
+                    revived == null ? null : new Entry.Effect(revived, joined.marked(), joined.restated()), request.sent());
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
@@ -336,7 +311,10 @@ public final class Committer {
         }
 
         private void requireAdmissible(TableState draft) {
-            request.requireNext(draft);
+            if (request.objection() != null) {
+throw request.objection().at(draft);
+}
+request.requireNext(draft);
             requireKnownColumns(draft);
             if (request.stock() != null) {
                 request.stock().requireAdmissible(draft, liveAdds(draft));
@@ -374,6 +352,9 @@ public final class Committer {
                 }
                 // This commit opens its slot, so everything before it is in the log.
                 readCheck.require(draft.beforeThisSlot(), resolution, options.byRow());
+if (change.dataChange() || change.adds().isEmpty()) {
+readCheck.requireTablesIsolation(draft);
+}
             }
             if (!request.imported()) {
                 resolution.requireRemovesLive(draft.files(), draft.version());

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.KeyRows;
 import dev.ledgerline.core.log.Layout;
@@ -24,14 +25,27 @@ public final class KeySearch {
 
     private final Storage storage;
     private final String key;
-    private final KeyBatch batch = new KeyBatch(1);
+    private final KeyBatch batch;
+private final @Nullable KeyBatch lasting;
     private final Set<RunId> asked = new HashSet<>();
     private @Nullable Receipt saved;
 
     public KeySearch(Storage storage, String key) {
+        this(storage, key, null);
+    }
+
+    /** @param lastingKey what to look for among the {@link LastingKeys}, if anything */
+    KeySearch(Storage storage, String key, @Nullable String lastingKey) {
         this.storage = storage;
         this.key = key;
+        this.batch = batchOf(key);
+        this.lasting = lastingKey == null ? null : batchOf(lastingKey);
+    }
+
+    private static KeyBatch batchOf(String key) {
+        KeyBatch batch = new KeyBatch(1);
         batch.add(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
+        return batch;
     }
 
     public static String hash(String text) {
@@ -65,9 +79,10 @@ public final class KeySearch {
             return recent;
         }
         for (DatedRun keys : layout.keys()) {
-            if (!asked.contains(keys.id())) {
+            KeyBatch sought = LastingKeys.include(keys) ? lasting : batch;
+if (sought != null && !asked.contains(keys.id())) {
                 Run run = storage.runs().open(keys.ref());
-                run.find(batch, (index, row) -> {
+                run.find(sought, (index, row) -> {
                     Receipt found = KeyRows.read(keys, run, row);
                     if (saved == null || found.version() > saved.version()) {
                         saved = found;

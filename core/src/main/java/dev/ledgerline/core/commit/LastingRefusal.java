@@ -28,24 +28,35 @@ final class LastingRefusal {
     private static final int MAX_REASON_CHARS = 1300;
 
     private final String key;
-    /** Null without a client's key, since nobody can then repeat the request. */
+private final boolean isUndated;
+    /** Null without a client's key, since nobody can then repeat the request, and for one that could not be read. */
     private final @Nullable KeySearch search;
 
-    private volatile @Nullable LedgerlineException decided;
+    /** That format hashed the token's role too, which can change between copies. */
+private final @Nullable KeySearch ofFormatThree;
+
+private volatile @Nullable LedgerlineException decided;
 
     LastingRefusal(Storage storage, CommitRequest request) {
-        boolean keyed = request.options().idempotencyKey() != null;
-        this.key = keyed ? keyOf(request) : "";
-        this.search = keyed ? new KeySearch(storage, key) : null;
+        // A merge has a key of its own, and can stay open for longer than keys are kept.
+        boolean isMerge = request.merge() != null;
+        boolean keyed = isMerge || (request.options().idempotencyKey() != null && request.objection() == null);
+        this.isUndated = isMerge || (request.sent() != null && request.sent().isUndated());
+        this.key = keyed ? keyOf(request, "") : "";
+        this.search = keyed ? new KeySearch(storage, key, isUndated ? key : null) : null;
+this.ofFormatThree = keyed && request.options().sender().onlyAppends() ? new KeySearch(storage, keyOf(request, " append")) : null;
     }
 
-    private static String keyOf(CommitRequest request) {
+    private static String keyOf(CommitRequest request, String role) {
         if (request.stock() != null) {
             // One copy may have found its files and another not.
             return KeySearch.hash(
                     "refused:" + request.key() + " " + request.stock().baseVersion());
         }
         CommitOptions options = request.options();
+        if (request.merge() != null) {
+            return KeySearch.hash("refused:" + Arrays.asList(request.key(), options.byRow(), options.sender().knowsVectors(), options.storedAfter(), options.idempotencyKey()));
+        }
         byte[] meaning = Json.toBytes(Arrays.asList(
                 request.key(),
                 // Not the digest of actions, which changes if the table gains a column that their statistics name.
@@ -62,14 +73,15 @@ final class LastingRefusal {
                 options.refuseRemoved()));
         return KeySearch.hash(
                 "refused:" + new String(meaning, StandardCharsets.UTF_8) + Objects.toString(options.besideMerges(), "")
-                        + (options.sender().onlyAppends() ? " append" : "")
+                        + role
                         + (options.schemaVersion() == null ? "" : " stated"));
     }
 
     /** Null unless the request has been refused by {@code state}. */
     @Nullable
     Receipt findIn(TableState state) {
-        return search == null ? null : search.findIn(state.layout());
+        Receipt found = search == null ? null : search.findIn(state.layout());
+return found == null && ofFormatThree != null ? ofFormatThree.findIn(state.layout()) : found;
     }
 
     /** The entries of {@code decision}, or the one that records its refusal. */
@@ -86,7 +98,7 @@ final class LastingRefusal {
                 throw e;
             }
             decided = e;
-            return List.of(new Entry.Refused(key, cause, storable(e.detail()), timeMillis));
+            return List.of(new Entry.Refused(key, cause, storable(e.detail()), timeMillis, isUndated));
         }
     }
 

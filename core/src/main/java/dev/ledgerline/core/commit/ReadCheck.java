@@ -1,5 +1,8 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.core.sequence.NotSequencerException;
+import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
@@ -43,10 +46,16 @@ public final class ReadCheck {
     private final long readVersion;
     private final Condition where;
     private final boolean serializable;
+
+    /** Whether the table was serializable when this check began. */
+    private final boolean followsAppends;
     private final List<Planned> planned = new ArrayList<>();
     private long checkedVersion;
     private long checkedSlot;
     private @Nullable String conflict;
+
+    /** A conflict by the table's isolation alone. */
+    private @Nullable String appended;
 
     /**
      * @param moved planned files that a commit has since rearranged into others
@@ -54,7 +63,8 @@ public final class ReadCheck {
      */
     private record Planned(RunRef run, RoaringBitmap rows, RoaringBitmap moved, RoaringBitmap marked) {}
 
-    private ReadCheck(TableLog table, Planner planner, long readVersion, Condition where, boolean serializable) {
+    private ReadCheck(TableLog table, Planner planner, long readVersion, Condition where, boolean serializable, boolean followsAppends) {
+this.followsAppends = followsAppends;
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
@@ -88,7 +98,7 @@ public final class ReadCheck {
     /** For a write that read the files of {@code readVersion} that may match {@code where}. */
     public static ReadCheck ofPlan(
             TableLog table, Planner planner, TableState head, long readVersion, Condition where, boolean serializable) {
-        ReadCheck check = new ReadCheck(table, planner, readVersion, where, serializable);
+        ReadCheck check = new ReadCheck(table, planner, readVersion, where, serializable, isSerializable(head));
         List<MaskedRun> files =
                 table.storage().open(table.at(head, readVersion).files().forPlans());
         check.select(new KeySets(table.storage(), planner).narrow(files, where))
@@ -107,7 +117,7 @@ public final class ReadCheck {
     /** Counts the files of the read version that have one of {@code paths} as planned too. */
     void cover(TableState head, PathSet paths) {
         Snapshot files = table.at(head, readVersion).files();
-        ReadCheck others = new ReadCheck(table, planner, readVersion, where, serializable);
+        ReadCheck others = new ReadCheck(table, planner, readVersion, where, false, false);
         for (Rows ended : paths.liveRowsIn(files)) {
             RoaringBitmap rows = ended.rows().clone();
             planned.stream().filter(some -> some.run.id().equals(ended.run())).forEach(some -> {
@@ -173,11 +183,33 @@ public final class ReadCheck {
             reason = "A later commit deleted rows of a planned file";
         }
         if (reason != null) {
-            throw LedgerlineException.conflict(
-                    reason + ", so the read at version " + readVersion
-                            + " is out of date. Nothing was written. Plan again.",
-                    state.version());
+            throw outdated(reason, state);
         }
+    }
+
+    /** After {@link #require}, for a write that changes rows. One that rearranges them is right beside any append. */
+    void requireTablesIsolation(TableState state) {
+        if (!fits(state)) {
+            // The request is delivered again, and gets a new check.
+            throw new NotSequencerException();
+        } else if (appended != null && isSerializable(state)) {
+            throw outdated(appended + ", and the table's isolation is serializable", state);
+        }
+    }
+
+    /** False if the table has since come to ask for more than this has looked at. */
+    public boolean fits(TableState state) {
+        return serializable || followsAppends || !isSerializable(state);
+    }
+
+    private static boolean isSerializable(TableState state) {
+        return MergeRequest.SERIALIZABLE.equals(state.definition().properties().get(TableProperties.ISOLATION));
+    }
+
+    private LedgerlineException outdated(String reason, TableState state) {
+        return LedgerlineException.conflict(
+                reason + ", so the read at version " + readVersion + " is out of date. Nothing was written. Plan again.",
+                state.version());
     }
 
     /** The entries, as they were read, of the planned files with these paths whose deletion vectors have grown since. */
@@ -292,11 +324,13 @@ public final class ReadCheck {
     }
 
     private @Nullable String addedMatch(Entry.Commit commit, Supplier<List<MaskedRun>> adds) {
-        return (serializable || commit.guarded())
-                        && !select(new KeySets(storage, planner).narrowAlone(adds.get(), where))
-                                .isEmpty()
-                ? "Version " + commit.version() + " added a file that may match the condition"
-                : null;
+        boolean conflicts = serializable || commit.guarded();
+        if (!(conflicts || (followsAppends && appended == null))
+                || select(new KeySets(storage, planner).narrowAlone(adds.get(), where)).isEmpty()) {
+            return null;
+        }
+        appended = "Version " + commit.version() + " added a file that may match the condition";
+        return conflicts ? appended : null;
     }
 
     private List<Selection> select(List<MaskedRun> narrowed) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -37,9 +38,7 @@ final class Restore implements Proposal {
     private final CommitGate gate;
     private final CommitRequest request;
     private final long restored;
-    private final KeySearch key;
-    private final KeyAbsence absence;
-    private final LastingRefusal refusal;
+    private final WriteOutcome outcome;
     private final LostFiles lostFiles;
 
     private @Nullable Undo undo;
@@ -51,8 +50,7 @@ final class Restore implements Proposal {
     private Snapshot searched = Snapshot.EMPTY;
     private Duration lastStep = Duration.ZERO;
     private int openSteps;
-    private long preparedMillis;
-    private long version;
+    
 
     Restore(TableLog table, CommitGate gate, CommitRequest request, long restored) {
         this.table = table;
@@ -60,18 +58,15 @@ final class Restore implements Proposal {
         this.gate = gate;
         this.request = request;
         this.restored = restored;
-        this.key = new KeySearch(table.storage(), request.key());
-        this.absence = new KeyAbsence(table, request);
-        this.refusal = new LastingRefusal(table.storage(), request);
+        this.outcome = new WriteOutcome(table, request);
         this.lostFiles = new LostFiles(table, restored);
     }
 
-    /** Returns the version that the request has, now or from before. */
-    long run() {
+    /** Returns the answer that the request has, now or from before. */
+CommitResult run() {
         try {
             table.sequencer().submit(this);
-            refusal.passOn();
-            return version;
+            return outcome.answer();
         } finally {
             gate.open(this);
             if (undo != null) {
@@ -85,7 +80,7 @@ final class Restore implements Proposal {
         if (isDecided(recent)) {
             return;
         }
-        absence.noteIn(recent);
+        outcome.noteNewIn(recent);
         if (undo == null) {
             if (hasExpired(recent)) {
                 return;
@@ -101,7 +96,7 @@ final class Restore implements Proposal {
             gate.close(this, wanted.compareTo(LONGEST_HOLD) < 0 ? wanted : LONGEST_HOLD);
         }
         catchUp(undo);
-        preparedMillis = table.clock().latestMillis();
+        outcome.notePrepared();
     }
 
     private boolean hasExpired(TableState recent) {
@@ -141,9 +136,7 @@ final class Restore implements Proposal {
     /** Whether the answer needs no actions: it is a repeat, or a refusal. */
     private boolean isDecided(TableState state) {
         return expired != null
-                || !request.isFor(state)
-                || key.findIn(state.layout()) != null
-                || refusal.findIn(state) != null
+                || outcome.isDecidedIn(state)
                 || restored < state.oldestVersion()
                 || restored > state.version();
     }
@@ -165,16 +158,7 @@ final class Restore implements Proposal {
 
     @Override
     public List<Entry> decide(TableState draft) {
-        refusal.forget();
-        table.requireSame(draft, request.tableId());
-        Receipt earlier = key.findIn(draft.layout());
-        if (earlier != null) {
-            version = request.resultFrom(earlier).version();
-            return List.of();
-        }
-        absence.requireCertain();
-        long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
-        return refusal.decide(draft, timeMillis, () -> List.of(commitAfter(draft, timeMillis)));
+        return outcome.decide(draft, timeMillis -> List.of(commitAfter(draft, timeMillis)));
     }
 
     private Entry.Commit commitAfter(TableState draft, long timeMillis) {
@@ -192,11 +176,9 @@ final class Restore implements Proposal {
         Change change =
                 new Change(undo.adds(), undo.removes(), true, request.change().digest());
         change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
-        version = draft.version() + 1;
         List<Rows> ended = knowsKilledIn(draft) ? killed : undo.killedIn(draft.files());
         long revived = change.addCount() + change.removeCount() - Rows.count(ended);
-        return new Entry.Commit(
-                version,
+        return new Entry.Commit(draft.version() + 1,
                 timeMillis,
                 request.operation(false),
                 request.options().author(),
@@ -212,6 +194,6 @@ final class Restore implements Proposal {
                 null,
                 null,
                 request.kind(),
-                new Entry.Effect(revived, 0, 0));
+                new Entry.Effect(revived, 0, 0), request.sent());
     }
 }

@@ -287,7 +287,7 @@ public final class Compactor {
                     Kind.KEYS,
                     DatedRun.ids(expiredKeys),
                     0,
-                    () -> List.of(Relayout.droppingRecords(RecordKind.KEYS, expiredKeys, slot()))));
+                    () -> List.of(Relayout.forgettingKeys(storage, expiredKeys, slot()))));
         }
         for (List<LiveRun> inputs : CompactionPolicy.forFiles(state.files(), id -> !unavailable.contains(id))) {
             long rows = inputs.stream().mapToLong(LiveRun::liveWeight).sum();

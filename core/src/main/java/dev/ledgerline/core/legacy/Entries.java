@@ -24,14 +24,14 @@ final class Entries {
     private static Stream<Entry> leftOut(Stored.Receipt old) {
         if (old.digest() == NAME_REFUSED) {
             return Stream.of(
-                    new Entry.Refused(old.key(), Outcome.Cause.CONFLICT, null, old.timeMillis()),
+                    new Entry.Refused(old.key(), Outcome.Cause.CONFLICT, null, old.timeMillis(), false),
                     new Entry.NameRefused(old.key(), old.timeMillis()));
         }
         Outcome.Cause cause = Outcome.Cause.withStatus(old.digest());
         return Stream.of(
                 cause == null
-                        ? new Entry.EpochSkipped(old.key(), ~old.digest(), old.timeMillis())
-                        : new Entry.Refused(old.key(), cause, null, old.timeMillis()));
+                        ? new Entry.EpochSkipped(old.key(), ~old.digest(), old.timeMillis(), null)
+                        : new Entry.Refused(old.key(), cause, null, old.timeMillis(), false));
     }
 
     private static Entry entry(Stored.Entry entry) {
@@ -93,7 +93,7 @@ final class Entries {
     }
 
     static Entry.MergeOpened merge(Stored.MergeOpened old) {
-        return new Entry.MergeOpened(old.id(), old.readVersion(), old.tasks(), old.forWorkers(), old.timeMillis());
+        return new Entry.MergeOpened(old.id(), old.readVersion(), old.tasks(), old.forWorkers(), old.timeMillis(), null);
     }
 
     static Map<String, Entry.Epoch> epochs(Map<String, Long> old) {

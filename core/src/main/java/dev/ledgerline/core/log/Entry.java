@@ -103,6 +103,7 @@ public sealed interface Entry {
      * @param vectors null unless it brings new deletion vectors
      * @param kind null before format 4
      * @param effect null before format 4, or if damage hid it
+     * @param sent null before format 4, or without a client's key
      */
     @Tag("commit")
     record Commit(
@@ -122,7 +123,8 @@ public sealed interface Entry {
             @Tag("z") @Nullable Vectors vectors,
             @Tag("j") @Nullable List<String> mergeKey,
             @Tag("w") @Nullable CommitKind kind,
-            @Tag("f") @Nullable Effect effect)
+            @Tag("f") @Nullable Effect effect,
+@Tag("s") @Nullable Sent sent)
             implements Entry {
         /** One with only what format 2 kept. */
         public Commit(
@@ -152,11 +154,7 @@ public sealed interface Entry {
                     definition,
                     merge,
                     epoch,
-                    restoredEpochs,
-                    null,
-                    null,
-                    null,
-                    null);
+                    restoredEpochs, null, null, null, null, null);
         }
 
         /** One that takes rows away and has no file to put them in has deleted them, whatever its actions say. */
@@ -235,20 +233,19 @@ public sealed interface Entry {
     @Tag("skip")
     record EpochSkipped(
             @Tag("k") String key,
-            @Tag("d") long digest,
-            @Tag("t") long timeMillis) implements Entry {}
+            @Tag("d") long digest, @Tag("t") long timeMillis, @Tag("s") @Nullable Sent sent) implements Entry {}
 
     /**
      * A write was refused for a reason that may pass, and every copy of it gets the same answer.
      *
      * @param key a hash of its idempotency key and its conditions
+     * @param isUndated as in {@link Sent}
      */
     @Tag("refuse")
     record Refused(
             @Tag("k") String key,
             @Tag("c") Outcome.Cause cause,
-            @Tag("r") @Nullable String reason,
-            @Tag("t") long timeMillis)
+            @Tag("r") @Nullable String reason, @Tag("t") long timeMillis, @Tag("u") boolean isUndated)
             implements Entry {}
 
     /** The same for a create or a drop of format 2, which is remembered beyond the table's end. */
@@ -263,6 +260,7 @@ public sealed interface Entry {
      * A merge that may still commit.
      *
      * @param timeMillis from which its key is kept; absent in format 1, which kept none
+     * @param key the hash of the client's key alone; absent before format 4
      */
     @Tag("open")
     record MergeOpened(
@@ -270,9 +268,9 @@ public sealed interface Entry {
             @Tag("v") long readVersion,
             @Tag("n") int tasks,
             @Tag("w") boolean forWorkers,
-            @Tag("t") @Nullable Long timeMillis)
+            @Tag("t") @Nullable Long timeMillis, @Tag("k") @Nullable String key)
             implements Entry {
-        /** The hash of the opening's idempotency key, from which the id was made. */
+        /** The hash of the opening's idempotency key and request, from which the id was made. */
         public static String keyOf(RunId id) {
             return HexFormat.of().toHexDigits(id.high()) + HexFormat.of().toHexDigits(id.low());
         }

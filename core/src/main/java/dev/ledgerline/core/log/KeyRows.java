@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.core.run.BlockReader;
@@ -16,7 +17,7 @@ import java.util.Objects;
 
 /**
  * Receipts as the rows of a run. The path is the key, the size the version, and the modification time the outcome's
- * number. One stream says which outcome that is, and another holds a refusal's reason.
+ * number. One stream says which outcome that is, and others hold a refusal's reason and how the write was {@link Sent}.
  */
 public final class KeyRows {
     // Stored.
@@ -37,7 +38,8 @@ public final class KeyRows {
             add(receipt, OPENED, opened.bornSlot(), rows);
         } else if (outcome instanceof Outcome.Refused refused) {
             int row = add(receipt, REFUSED, refused.cause().code().status(), rows);
-            if (refused.reason() != null) {
+            set(rows, StreamId.UNDATED, row, refused.isUndated() ? 1L : null);
+if (refused.reason() != null) {
                 rows.bytes(StreamId.REASONS).set(row, refused.reason().getBytes(UTF_8));
             }
         } else {
@@ -48,7 +50,20 @@ public final class KeyRows {
     private static int add(Receipt receipt, int kind, long number, RowBatch rows) {
         int row = rows.addEntry(receipt.key(), receipt.version(), number);
         rows.longs(StreamId.OUTCOMES).set(row, kind);
+        Sent sent = receipt.outcome().sent();
+        if (sent != null) {
+            set(rows, StreamId.SENT_TEXTS, row, sent.text());
+            set(rows, StreamId.SENT_PATHS, row, sent.paths());
+            set(rows, StreamId.SENT_SCHEMAS, row, (long) sent.schemaId());
+            set(rows, StreamId.UNDATED, row, sent.isUndated() ? 1L : null);
+        }
         return row;
+    }
+
+    private static void set(RowBatch rows, StreamId stream, int row, @Nullable Long value) {
+        if (value != null) {
+            rows.longs(stream).set(row, value);
+        }
     }
 
     /** A row of {@code run}, which is {@code keys} opened. */
@@ -69,17 +84,33 @@ public final class KeyRows {
             return new Outcome.Unstated(number);
         }
         return switch ((int) kind.get(0)) {
-            case COMMITTED -> new Outcome.Committed(number);
-            case SKIPPED -> new Outcome.Skipped(number);
+            case COMMITTED -> new Outcome.Committed(number, sent(run, row));
+            case SKIPPED -> new Outcome.Skipped(number, sent(run, row));
             case OPENED -> new Outcome.Opened(number);
             case REFUSED -> {
                 BytesVector reason = value(run, row, StreamId.REASONS, new BytesVector());
                 yield new Outcome.Refused(
                         Objects.requireNonNull(Outcome.Cause.withStatus(number)),
-                        reason.isPresent(0) ? new String(reason.get(0), UTF_8) : null);
+                        reason.isPresent(0) ? new String(reason.get(0), UTF_8) : null, isUndated(run, row));
             }
             default -> throw new CorruptException(run.ref().id().objectName("*"), "a key has an unknown outcome");
         };
+    }
+
+    private static @Nullable Sent sent(Run run, int row) {
+        Long schemaId = number(run, row, StreamId.SENT_SCHEMAS);
+        return schemaId == null
+                ? null
+                : new Sent(number(run, row, StreamId.SENT_TEXTS), number(run, row, StreamId.SENT_PATHS), schemaId.intValue(), isUndated(run, row));
+    }
+
+    private static boolean isUndated(Run run, int row) {
+        return number(run, row, StreamId.UNDATED) != null;
+    }
+
+    private static @Nullable Long number(Run run, int row, StreamId stream) {
+        LongVector value = value(run, row, stream, new LongVector());
+        return value.isPresent(0) ? value.get(0) : null;
     }
 
     private static <V extends Vector> V value(Run run, int row, StreamId stream, V into) {

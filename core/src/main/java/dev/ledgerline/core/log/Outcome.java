@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** What became of a write with an idempotency key. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface Outcome {
+    /** Null unless it is a commit with a client's key, of format 4 or later. */
+    default @Nullable Sent sent() {
+        return null;
+    }
+
     /** It made a version. The digest is of its actions. */
     @Tag("c")
-    record Committed(@Tag("d") long digest) implements Outcome {}
+    record Committed(@Tag("d") long digest, @Tag("s") @Nullable Sent sent) implements Outcome {}
 
     /** It was left out, since the table had its epoch. */
     @Tag("s")
-    record Skipped(@Tag("d") long digest) implements Outcome {}
+    record Skipped(@Tag("d") long digest, @Tag("s") @Nullable Sent sent) implements Outcome {}
 
     /** It opened the merge whose id has this slot. */
     @Tag("o")
@@ -24,7 +29,7 @@ public sealed interface Outcome {
     /** The reason is what its sender was told, which format 2 did not keep. */
     @Tag("r")
     record Refused(
-            @Tag("c") Cause cause, @Tag("r") @Nullable String reason) implements Outcome {}
+            @Tag("c") Cause cause, @Tag("r") @Nullable String reason, @Tag("u") boolean isUndated) implements Outcome {}
 
     /**
      * All that formats 1 and 2 kept, whose meaning depends on what the key is for: a commit's digest, with every bit

@@ -18,19 +18,30 @@ public record Receipt(
         @Tag("v") long version,
         @Tag("t") long timeMillis,
         @Tag("s") long slot) {
-    /** What a commit with this receipt's key is told, or null if its actions are others. */
-    public @Nullable CommitResult answerTo(long digest) {
-        if (outcome.equals(new Outcome.Committed(digest)) || outcome.equals(new Outcome.Unstated(digest))) {
-            return CommitResult.at(version);
+    /** What a commit with this receipt's key is told, or null unless it has the same text or the same digest. */
+    public @Nullable CommitResult answerTo(@Nullable Sent sent, long digest) {
+        if (sent != null && sent.hasTextOf(outcome.sent())) {
+            return answer();
+        } else if (sent != null && sent.paths() == null) {
+            return null;
+        } else if (outcome.equals(new Outcome.Unstated(~digest))) {
+            return new CommitResult(version, true);
         }
-        boolean skipped = outcome.equals(new Outcome.Skipped(digest)) || outcome.equals(new Outcome.Unstated(~digest));
-        return skipped ? new CommitResult(version, true) : null;
+        boolean isSame = outcome.equals(new Outcome.Committed(digest, outcome.sent()))
+                || outcome.equals(new Outcome.Skipped(digest, outcome.sent()))
+                || outcome.equals(new Outcome.Unstated(digest));
+        return isSame ? answer() : null;
+    }
+
+    /** What a commit is told that is known by its key alone. */
+    public CommitResult answer() {
+        return new CommitResult(version, outcome instanceof Outcome.Skipped);
     }
 
     /** For the key of a refusal. */
     public Outcome.Refused refusal() {
         return outcome instanceof Outcome.Unstated old
-                ? new Outcome.Refused(Objects.requireNonNull(Outcome.Cause.withStatus(old.number())), null)
+                ? new Outcome.Refused(Objects.requireNonNull(Outcome.Cause.withStatus(old.number())), null, false)
                 : (Outcome.Refused) outcome;
     }
 

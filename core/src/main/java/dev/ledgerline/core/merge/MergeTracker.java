@@ -1,5 +1,6 @@
 package dev.ledgerline.core.merge;
 
+import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -88,22 +89,23 @@ public final class MergeTracker {
 
     public static LedgerlineException notOpen(Object id) {
         return LedgerlineException.notFound(
-                "There is no open merge " + id + ". It may have been abandoned or have expired.");
+                "There is no open merge " + id + ". It may have been abandoned, have expired, or have been committed longer ago than keys are kept.");
     }
 
     /** Returns the merge that the key has opened, now or before. */
     public RunId open(String tableId, Entry.MergeOpened merge, @Nullable Long checkedSlot) {
-        OpeningSearch search = new OpeningSearch(table.storage(), merge.id());
+        OpeningSearch search = new OpeningSearch(table.storage(), merge.id(), merge.key());
         long arrivedMillis = table.clock().latestMillis();
         AtomicReference<RunId> opened = new AtomicReference<>(merge.id());
-        table.sequencer().submit(Proposal.of(search::findIn, draft -> {
+        table.sequencer().submit(Proposal.of(search::prepare, draft -> {
             table.requireSame(draft, tableId);
             RunId earlier = search.findIn(draft);
             opened.set(Objects.requireNonNullElse(earlier, merge.id()));
             if (earlier != null) {
                 return List.of();
             }
-            table.sequencer().requireKeysKeptSince(checkedSlot);
+            search.requireUnusedIn(draft);
+table.sequencer().requireKeysKeptSince(checkedSlot);
             TableLog.requireFresh(draft, merge.id().bornSlot());
             if (merge.readVersion() < draft.oldestVersion()) {
                 throw Versions.expired("Version " + merge.readVersion(), draft);
@@ -115,7 +117,7 @@ public final class MergeTracker {
             // Dated as commits are, so that no slow clock shortens the life of its key.
             long timeMillis = Math.max(arrivedMillis, draft.timeMillis());
             return List.of(new Entry.MergeOpened(
-                    merge.id(), merge.readVersion(), merge.tasks(), merge.forWorkers(), timeMillis));
+                    merge.id(), merge.readVersion(), merge.tasks(), merge.forWorkers(), timeMillis, merge.key()));
         }));
         return Objects.requireNonNull(opened.get());
     }
@@ -308,8 +310,18 @@ public final class MergeTracker {
                 if (state.merge(merge.id()).isEmpty()) {
                     return requireCommitted(state, merge.id());
                 }
-                ReadCheck.requireSameColumns(state, merge.readVersion());
-                TaskResult whole = allResults(gathered);
+                TaskResult whole;
+                try {
+                    ReadCheck.requireSameColumns(state, merge.readVersion());
+                    whole = allResults(gathered);
+                } catch (LedgerlineException refusal) {
+                    // Without a key, a commit that came before the last result is the same request as the next try.
+                    if (refusal.code() != ErrorCode.CONFLICT || stated.idempotencyKey() == null) {
+                        throw refusal;
+                    }
+                    CommitRequest early = CommitRequest.ofMerge(state.id(), Change.EMPTY, stated, merge.id());
+                    return committer.commit(early.objecting(refusal), null, null).version();
+                }
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = stated.withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
@@ -351,7 +363,7 @@ public final class MergeTracker {
 
         private long withReadCheck(TableState state, ToLongFunction<ReadCheck> work) {
             ReadCheck kept = readCheck;
-            if (kept != null) {
+            if (kept != null && kept.fits(state)) {
                 return work.applyAsLong(kept);
             }
             MergePlan plan = objects.plan();

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.merge;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
@@ -13,9 +14,27 @@ public final class OpeningSearch {
     private final RunId attempt;
     private final KeySearch key;
 
-    public OpeningSearch(Storage storage, RunId attempt) {
+    private final @Nullable KeySearch anyRequest;
+
+    /** @param keyAlone as in {@link Entry.MergeOpened#key} */
+    public OpeningSearch(Storage storage, RunId attempt, @Nullable String keyAlone) {
+        this.anyRequest = keyAlone == null ? null : new KeySearch(storage, keyAlone);
         this.attempt = attempt;
         this.key = new KeySearch(storage, Entry.MergeOpened.keyOf(attempt));
+    }
+
+    void prepare(TableState state) {
+        if (findIn(state) == null && anyRequest != null) {
+            anyRequest.findIn(state.layout());
+        }
+    }
+
+    /** For a state in which this request has opened no merge. */
+    void requireUnusedIn(TableState state) {
+        if (anyRequest != null && anyRequest.findIn(state.layout()) != null) {
+            throw LedgerlineException.badRequest("This Idempotency-Key has opened a merge with another request."
+                    + " Nothing was written. Give each merge a key of its own.");
+        }
     }
 
     /** The merge's id, even if it has ended, or null. */

@@ -1,5 +1,9 @@
 package dev.ledgerline.core.replay;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
@@ -39,7 +43,9 @@ import org.jspecify.annotations.Nullable;
  * began from, or was last caught up with. Not thread-safe.
  */
 public final class Relayout {
-    private final long bornSlot;
+    private static final Logger LOG = LoggerFactory.getLogger(Relayout.class);
+
+private final long bornSlot;
     private final @Nullable Rewrite files;
     private final List<Entry> records;
 
@@ -58,8 +64,23 @@ public final class Relayout {
         return new Relayout(bornSlot, null, List.of(mergeRecords(storage, shelf, inputs, bornSlot, priority)));
     }
 
-    public static Relayout droppingRecords(RecordKind shelf, List<DatedRun> runs, long bornSlot) {
-        return new Relayout(bornSlot, null, List.of(new Entry.RecordsRewritten(shelf, DatedRun.ids(runs), List.of())));
+    /** Drops those runs of keys, but for the receipts that {@linkplain LastingKeys last}. */
+    public static Relayout forgettingKeys(Storage storage, List<DatedRun> expired, long bornSlot) {
+        List<DatedRun> kept = new ArrayList<>();
+        for (DatedRun keys : expired) {
+            try {
+                Stream.ofNullable(LastingKeys.among(storage, keys, bornSlot)).forEach(kept::add);
+            } catch (CorruptException damage) {
+                if (!keys.id().equals(RunId.ofObject(damage.objectName()))) {
+                    throw damage;
+                }
+                // Every commit looks into this run, so it must not stay for the sake of a few rows.
+                LOG.warn("Expired keys are dropped unread: {}", damage.detail());
+            }
+        }
+        Entry dropped = new Entry.RecordsRewritten(RecordKind.KEYS, DatedRun.ids(expired), List.of());
+        Entry added = new Entry.RecordsRewritten(RecordKind.KEYS, List.of(), kept);
+        return new Relayout(bornSlot, null, kept.isEmpty() ? List.of(dropped) : List.of(added, dropped));
     }
 
     /** Stores what {@code state} holds only in the log's tail: inline adds, inline removal records and receipts. */

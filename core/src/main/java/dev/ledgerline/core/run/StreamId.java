@@ -14,9 +14,13 @@ public record StreamId(Role role, int column, Kind kind) {
     /** Marks the rows that may hold {@link Contradictions}. A run's writer derives it from the other streams. */
     public static final StreamId SUSPECTS = new StreamId(Role.SUSPECT, 0, Kind.LONG);
 
-    /** In runs of keys: what became of each write, and why it was refused. */
+    /** In runs of keys: what became of each write, how it was sent, and why it was refused. */
     public static final StreamId OUTCOMES = new StreamId(Role.OUTCOME, 0, Kind.LONG);
 
+    public static final StreamId SENT_TEXTS = new StreamId(Role.OUTCOME, 1, Kind.LONG);
+    public static final StreamId SENT_PATHS = new StreamId(Role.OUTCOME, 2, Kind.LONG);
+    public static final StreamId SENT_SCHEMAS = new StreamId(Role.OUTCOME, 3, Kind.LONG);
+    public static final StreamId UNDATED = new StreamId(Role.OUTCOME, 4, Kind.LONG);
     public static final StreamId REASONS = new StreamId(Role.REASON, 0, Kind.BYTES);
 
     /** Its values are long, so it has a band of its own, short strips and no bounds. */

@@ -16,6 +16,7 @@ public final class TablePin {
     private final AtomicReference<@Nullable Position> reached = new AtomicReference<>();
     private volatile @Nullable Long sentNanos;
     private volatile @Nullable Position stated;
+private volatile boolean isUndated;
 
     public TablePin(String name, @Nullable String id) {
         this.name = name;
@@ -36,6 +37,15 @@ public final class TablePin {
     /** When the first copy of the request was sent, by this process's monotonic clock. Null if it has no key, or only its position dates it. */
     public @Nullable Long sentNanos() {
         return sentNanos;
+    }
+
+    /** Whether nothing tells how long the request was on its way. */
+    public boolean isUndated() {
+        return isUndated;
+    }
+
+    public void setUndated() {
+        isUndated = true;
     }
 
     public void setSentNanos(long nanos) {

@@ -130,8 +130,12 @@ public final class ChangeBuilder implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
+    /** That of {@link dev.ledgerline.core.action.ActionDigest#ofPaths}, once it is finished. */
+    public long pathDigest() {
+        return sorter.pathDigest();
+    }
+
+    @Override public void close() {
         usable = false;
         sorter.close();
     }

@@ -33,6 +33,7 @@ final class SliceParser {
     private int mostTextBytes;
 
     private long digest;
+private long pathDigest;
     private @Nullable LedgerlineException refusal;
 
     SliceParser(ActionSchema schema, int sliceBytes) {
@@ -117,7 +118,8 @@ final class SliceParser {
             }
             digest = ActionDigest.ofAdds(adds().batch())
                     + ActionDigest.ofRemoves(removes().batch());
-        } catch (LedgerlineException e) {
+        pathDigest = ActionDigest.ofPaths(adds().batch(), removes().batch());
+} catch (LedgerlineException e) {
             refusal = e;
         }
     }
@@ -140,7 +142,11 @@ final class SliceParser {
         return digest;
     }
 
-    boolean changesData() {
+    long pathDigest() {
+return pathDigest;
+}
+
+boolean changesData() {
         return changesData(adds().batch()) || changesData(removes().batch());
     }
 

@@ -36,6 +36,7 @@ final class Sorter implements AutoCloseable {
     private long roundNeedsBytes;
     private long nextLine = 1;
     private long digest;
+private long pathDigest;
     private boolean dataChange;
 
     Sorter(ActionSchema schema, Resources resources) {
@@ -169,7 +170,11 @@ final class Sorter implements AutoCloseable {
         busy.forEach(this::take);
     }
 
-    private void take(SliceParser lane) {
+    long pathDigest() {
+return pathDigest;
+}
+
+private void take(SliceParser lane) {
         lane.check();
         if (!memory.tryHold(bytesWith(lane))) {
             spill();
@@ -177,6 +182,7 @@ final class Sorter implements AutoCloseable {
         takeAdds(lane.adds());
         removes.append(lane.removes());
         digest += lane.digest();
+pathDigest += lane.pathDigest();
         dataChange |= lane.changesData();
     }
 

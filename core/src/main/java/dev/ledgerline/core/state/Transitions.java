@@ -133,10 +133,10 @@ public final class Transitions {
             Identity identity = state.requireIdentity().after(dropped);
             return emptied(state, dropped.key(), state.version(), state.timeMillis(), identity, upkeep);
         } else if (entry instanceof Entry.EpochSkipped skipped) {
-            return remember(state, skipped.key(), new Outcome.Skipped(skipped.digest()), skipped.timeMillis());
+            return remember(state, skipped.key(), new Outcome.Skipped(skipped.digest(), skipped.sent()), skipped.timeMillis());
         } else if (entry instanceof Entry.Refused refused) {
             return remember(
-                    state, refused.key(), new Outcome.Refused(refused.cause(), refused.reason()), refused.timeMillis());
+                    state, refused.key(), new Outcome.Refused(refused.cause(), refused.reason(), refused.isUndated()), refused.timeMillis());
         } else if (entry instanceof Entry.NameRefused refused) {
             return state.withIdentity(state.requireIdentity().after(refused));
         } else if (entry instanceof Entry.FeaturesRequired required) {
@@ -242,7 +242,7 @@ public final class Transitions {
                 .map(ref -> new DatedRun(ref, ref.rows(), commit.timeMillis(), commit.version(), 0))
                 .toList();
         Receipt receipt = new Receipt(
-                commit.key(), new Outcome.Committed(change.digest()), commit.version(), commit.timeMillis(), slot);
+                commit.key(), new Outcome.Committed(change.digest(), commit.sent()), commit.version(), commit.timeMillis(), slot);
         return new Layout(
                 files.apply(killed, change.adds()),
                 plus(layout.removals(), removed),
@@ -274,10 +274,14 @@ public final class Transitions {
 
     private static TableState openMerge(TableState state, Entry.MergeOpened merge) {
         TableState opened = state.withMerges(plus(state.merges(), List.of(merge)));
-        RunId id = merge.id();
-        return merge.timeMillis() == null
-                ? opened
-                : remember(opened, Entry.MergeOpened.keyOf(id), new Outcome.Opened(id.bornSlot()), merge.timeMillis());
+        if (merge.timeMillis() == null) {
+            return opened;
+        }
+        Outcome outcome = new Outcome.Opened(merge.id().bornSlot());
+        if (merge.key() != null) {
+            opened = remember(opened, merge.key(), outcome, merge.timeMillis());
+        }
+        return remember(opened, Entry.MergeOpened.keyOf(merge.id()), outcome, merge.timeMillis());
     }
 
     private TableState rewriteFiles(TableState state, Entry.FilesRewritten entry) {
@@ -305,6 +309,10 @@ public final class Transitions {
         // Dropping records is no shortcut: it holds for whichever of the inputs are here.
         if (outputs.isEmpty() && entry.shelf() == RecordKind.KEYS) {
             return state.withLayout(state.layout().forgetting(entry.inputs()));
+        } else if (entry.inputs().isEmpty() && Swap.countHeld(runs, DatedRun::id, outputs) == 0) {
+            return outputs.stream().anyMatch(avoided)
+                    ? diverge(state)
+                    : state.withLayout(state.layout().withShelf(entry.shelf(), plus(runs, entry.outputs())));
         }
         if (outputs.isEmpty()
                 || (held == entry.inputs().size() && outputs.stream().noneMatch(avoided))) {

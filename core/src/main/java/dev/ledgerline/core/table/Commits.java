@@ -1,5 +1,11 @@
 package dev.ledgerline.core.table;
 
+import java.util.function.LongSupplier;
+import java.util.Arrays;
+import dev.ledgerline.api.At;
+import dev.ledgerline.core.catalog.TableEndedException;
+import org.jspecify.annotations.Nullable;
+import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -35,7 +41,7 @@ final class Commits {
 
     /** These mean that nothing was written, and may come from an old definition. */
     private static final Set<ErrorCode> REFUSALS =
-            Set.of(ErrorCode.BAD_REQUEST, ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
+            Set.of(ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
 
     private final TableLog table;
     private final TablePin pin;
@@ -63,39 +69,69 @@ final class Commits {
         this.repeats = new Repeats(table, recovery);
     }
 
-    ChangeBuilder newChange(TableState head, CommitOptions options) {
-        return newChange(head, repeats.schemaFor(head, options));
+    CommitUpload newUpload(TableResolver resolver, CommitOptions options) {
+        return new CommitUpload(resolver, this, repeats, table.current(), options);
     }
 
-    private ChangeBuilder newChange(TableState state, ActionSchema schema) {
+    ChangeBuilder newChange(TableState head) {
+return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
+}
+
+    ChangeBuilder newChange(TableState state, ActionSchema schema) {
         return new ChangeBuilder(schema, storage.runs(), state.slot(), storage.resources());
     }
 
     /** A repeat needs only the digest in the handle, and cleanup may have deleted its runs. */
     CommitResult commitHandle(byte[] handle, CommitOptions options) {
+        TableState checked = table.current();
         Change change;
-        long checkedVersion;
         try {
-            TableState checked = table.current();
-            checkedVersion = checked.version();
             change = Handles.accept(storage, checked, handle);
         } catch (LedgerlineException e) {
-            TableState head = table.current();
-            Receipt earlier = repeats.find(head, options);
-            if (earlier == null) {
-                throw e;
-            }
-            return CommitRequest.of(head.id(), Change.fromBytes(handle), options, storage.platform())
-                    .resultFrom(earlier);
+            requireObjection(e, options);
+            CommitRequest request = CommitRequest.of(checked.id(), Change.fromBytes(handle), options, storage.platform());
+            return resultOf(byDigest(request).objecting(e));
         }
         // Runs know columns by their keys, which mean the same in every schema.
-        return commit(change, options.schemaVersion() == null ? options.withSchemaVersion(checkedVersion) : options);
+        return commit(change, options.schemaVersion() == null ? options.withSchemaVersion(checked.version()) : options);
     }
 
     CommitResult commit(Change change, CommitOptions options) {
+        return commit(change, options, sent(change));
+    }
+
+    CommitResult commit(Change change, CommitOptions options, Sent sent) {
         TableState state = pinnedState();
-        return send(state, CommitRequest.of(state.id(), change, options, storage.platform()))
-                .finish();
+        return send(state, CommitRequest.of(state.id(), change, options, storage.platform()).sentAs(sent)).finish();
+    }
+
+    /** Throws {@code failure}, unless it refuses a request that may have other copies. Then the sequencer must decide. */
+    static LedgerlineException requireObjection(LedgerlineException failure, CommitOptions options) {
+        if (failure.code().status() >= 500
+                || failure instanceof TableEndedException
+                || (options.idempotencyKey() == null && options.epoch() == null)) {
+            throw failure;
+        }
+        return failure;
+    }
+
+    /** Throws {@code refusal}, unless the request is a repeat or may be one. */
+    CommitResult object(LedgerlineException refusal, CommitOptions options, Sent sent) {
+        CommitRequest request = CommitRequest.of(pinnedState().id(), Change.EMPTY, options, storage.platform());
+        return resultOf(request.sentAs(sent).objecting(refusal));
+    }
+
+    Sent sent(@Nullable Long text, @Nullable Long paths, int schemaId) {
+        return new Sent(text, paths, schemaId, pin.isUndated());
+    }
+
+    /** For a request that brings its digest with it. */
+    private Sent sent(Change change) {
+        return sent(change.digest(), change.digest(), Sent.ANY_SCHEMA);
+    }
+
+    private CommitRequest byDigest(CommitRequest request) {
+        return request.sentAs(sent(request.change()));
     }
 
     /**
@@ -141,48 +177,39 @@ final class Commits {
     }
 
     /** The lines are read by the columns that this process knows of, and again if the sequencer knows better. */
-    Pending<CommitResult> commitLines(byte[] lines, int length, CommitOptions options) {
+    Pending<CommitResult> commitLines(TableResolver resolver, byte[] lines, int length, CommitOptions options) {
+        Supplier<CommitResult> byNewestColumns = () -> {
+            try (CommitUpload upload = newUpload(resolver, options)) {
+                return upload.commit(lines, length);
+            }
+        };
         TableState known = table.head().peek();
         if (!known.exists() || !pin.allows(known.id()) || Repeats.statesOtherColumns(known, options)) {
-            return Pending.done(commitAt(table.current(), lines, length, options));
+            return Pending.done(byNewestColumns.get());
         }
-        return Pending.begin(() -> {
-                    CommitRequest request = CommitRequest.of(
-                            known.id(),
-                            read(
-                                    known,
-                                    Repeats.asStated(ActionSchema.of(known.definition()), options.schemaVersion()),
-                                    lines,
-                                    length),
-                            options,
-                            storage.platform());
-                    return send(known, request.readBySchema(known.definition().schemaId()));
-                })
+        return Pending.begin(() -> send(known, read(known, lines, length, options)))
                 .map(result -> {
                     pin.require(known.id());
                     return result;
                 })
                 .recovering(LedgerlineException.class, e -> {
-                    if (!REFUSALS.contains(e.code())) {
+                    boolean mayReadOtherwise = e.code() == ErrorCode.BAD_REQUEST
+                            || (REFUSALS.contains(e.code()) && !Objects.equals(table.current().identity(), known.identity()));
+                    if (!mayReadOtherwise) {
                         throw e;
                     }
-                    TableState newest = table.current();
-                    if (Objects.equals(newest.identity(), known.identity()) && repeats.find(newest, options) == null) {
-                        throw e;
-                    }
-                    return commitAt(newest, lines, length, options);
+                    return byNewestColumns.get();
                 });
     }
 
-    private CommitResult commitAt(TableState head, byte[] lines, int length, CommitOptions options) {
-        return commit(read(head, repeats.schemaFor(head, options), lines, length), options);
-    }
-
-    private Change read(TableState state, ActionSchema schema, byte[] lines, int length) {
-        Supplier<Change> parse = () -> {
-            try (ChangeBuilder builder = newChange(state, schema)) {
+    private CommitRequest read(TableState known, byte[] lines, int length, CommitOptions options) {
+        ActionSchema schema = Repeats.asStated(ActionSchema.of(known.definition()), options.schemaVersion());
+        Supplier<CommitRequest> parse = () -> {
+            try (ChangeBuilder builder = newChange(known, schema)) {
                 builder.feed(lines, 0, length);
-                return builder.finish();
+                return CommitRequest.of(known.id(), builder.finish(), options, storage.platform())
+                        .readBySchema(schema.schemaId())
+                        .sentAs(sent(new TextChecksum().update(lines, length).value(), builder.pathDigest(), schema.schemaId()));
             }
         };
         return length <= SHORT_BODY_BYTES ? storage.resources().cores().inTurn(parse) : parse.get();
@@ -190,43 +217,18 @@ final class Commits {
 
     private Pending<CommitResult> send(TableState state, CommitRequest commit) {
         Change change = commit.change();
-        requirePlaced(commit);
-        IndexAhead.ahead(storage, planner, state, change.adds());
-        return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), ageCheck(commit), pin)
-                .map(answer -> new CommitResult(answer.number(), answer.skipped()))
-                .recovering(LedgerlineException.class, e -> unlessRepeated(commit, e));
-    }
-
-    /** A repeat gets its first answer, wherever its files lie by now. A recovered table has the keys of its backup. */
-    private void requirePlaced(CommitRequest commit) {
         try {
-            misplaced.requireNone(commit.change(), pin.isGiven());
+            misplaced.requireNone(change, pin.isGiven());
         } catch (LedgerlineException e) {
-            if (e.code() != ErrorCode.BAD_REQUEST || !isRepeat(commit.options(), table.current())) {
+            if (commit.stock() != null) {
                 throw e;
             }
+            return Pending.done(resultOf(commit.objecting(requireObjection(e, commit.options()))));
         }
-    }
-
-    /** By its key, or by its epoch. */
-    private boolean isRepeat(CommitOptions options, TableState head) {
-        Long last = options.app() == null ? null : head.epochNumbers().get(options.app());
-        Long epoch = options.epoch();
-        return (last != null && epoch != null && epoch <= last) || repeats.find(head, options) != null;
-    }
-
-    /** The sequencer takes a repeat for other actions if it was read by more columns than the first copy. */
-    private CommitResult unlessRepeated(CommitRequest commit, LedgerlineException refusal) {
-        if (refusal.code() == ErrorCode.BAD_REQUEST && commit.options().idempotencyKey() != null) {
-            TableState head = table.current();
-            Receipt earlier = repeats.find(head, commit.options());
-            CommitResult result = earlier == null ? null : repeats.answerByFewerColumns(head, commit.change(), earlier);
-            if (result != null) {
-                return result;
-            }
-        }
-        throw refusal;
-    }
+        IndexAhead.ahead(storage, planner, state, change.adds());
+        return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), ageCheck(commit), pin)
+                .map(answer -> new CommitResult(answer.number(), answer.skipped()));
+}
 
     long adopt(Change change, CommitOptions options) {
         CommitRequest request = CommitRequest.of(table.current().id(), change, options, storage.platform());
@@ -250,22 +252,26 @@ final class Commits {
         return request.altering(change);
     }
 
-    long restore(TableState head, long version, CommitOptions options) {
-        CommitRequest request = CommitRequest.of(head.id(), Change.EMPTY, options, storage.platform())
-                .restoring(version);
-        // A repeat gets its answer even if the version has expired since.
-        Receipt earlier = repeats.find(head, options);
-        if (earlier != null) {
-            return request.resultFrom(earlier).version();
+    /** A time or a tag may stand for another version, or for none, when the request is repeated. */
+    long restore(At at, LongSupplier versionThen, CommitOptions options) {
+        long text = CommitRequest.digestOf("restore " + Arrays.asList(at.version(), at.timestamp(), at.tag()));
+        long version;
+        try {
+            version = versionThen.getAsLong();
+        } catch (LedgerlineException e) {
+            return object(requireObjection(e, options), options, sent(text, null, Sent.ANY_SCHEMA)).version();
         }
-        // Only the sequencer may refuse it, since a first copy can be in a slot that is not yet confirmed.
-        return versionOf(request);
+        CommitRequest request = CommitRequest.of(pinnedState().id(), Change.EMPTY, options, storage.platform()).restoring(version);
+        return resultOf(request.sentAs(sent(text, text, Sent.ANY_SCHEMA))).version();
     }
 
     private long versionOf(CommitRequest request) {
-        return router.begin(new Request.Commit(request), ageCheck(request), pin)
-                .finish()
-                .number();
+        return resultOf(byDigest(request)).version();
+    }
+
+    private CommitResult resultOf(CommitRequest request) {
+        Request.Answer answer = router.begin(new Request.Commit(request), ageCheck(request), pin).finish();
+        return new CommitResult(answer.number(), answer.skipped());
     }
 
     private AgeCheck ageCheck(CommitRequest request) {

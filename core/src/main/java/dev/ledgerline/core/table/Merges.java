@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -50,8 +52,10 @@ public final class Merges {
     private final Planner planner;
     private final Router router;
     private final Recovery recovery;
+private final MisplacedFiles misplaced;
 
-    Merges(TableLog table, Planner planner, Router router, Recovery recovery) {
+    Merges(TableLog table, Planner planner, Router router, Recovery recovery, MisplacedFiles misplaced) {
+this.misplaced = misplaced;
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
@@ -68,13 +72,13 @@ public final class Merges {
         requireValid(request);
         String identity = key != null ? key : storage.newId(0).toString();
         // An attempt that was held up can find that the plan of another has been cleaned up. It then looks again.
-        return recovery.around(() -> openOnce(request, identity));
+        return recovery.around(() -> openOnce(request, identity, key == null ? null : KeySearch.hash("opening:" + key)));
     }
 
-    private MergeInfo openOnce(MergeRequest request, String key) {
+    private MergeInfo openOnce(MergeRequest request, String key, @Nullable String keyAlone) {
         TableState state = table.current();
         RunId attempt = MergeTracker.newId(state, request, key);
-        RunId earlier = new OpeningSearch(storage, attempt).findIn(state);
+        RunId earlier = new OpeningSearch(storage, attempt, keyAlone).findIn(state);
         if (earlier == null) {
             earlier = FormerMerges.findCommitted(table, state, attempt);
         }
@@ -83,12 +87,12 @@ public final class Merges {
             state.pin(hold).ifPresent(left -> release(state, hold));
             return get(earlier.toString());
         } else if (!state.definition().packsInTurns()) {
-            return openAt(state, request, key, attempt);
+            return openAt(state, request, key, keyAlone, attempt);
         }
         // Packing yields to an open merge, and must not come between its plan and its opening either.
         new TablePins(table, router).hold(hold);
         try {
-            return openAt(table.current(), request, key, attempt);
+            return openAt(table.current(), request, key, keyAlone, attempt);
         } finally {
             release(state, hold);
         }
@@ -102,19 +106,19 @@ public final class Merges {
         }
     }
 
-    private MergeInfo openAt(TableState state, MergeRequest request, String key, RunId attempt) {
+    private MergeInfo openAt(TableState state, MergeRequest request, String key, @Nullable String keyAlone, RunId attempt) {
         Planned planned = plan(state, request);
         RunId id = new RunId(planned.oldestSlot(), attempt.high(), attempt.low());
         MergePlan plan = new MergeObjects(storage, id).writePlan(planned.plan());
         int tasks = plan.tasks().size();
-        Entry.MergeOpened entry = new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null);
+        Entry.MergeOpened entry = new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null, keyAlone);
         RunId opened = Objects.requireNonNull(
                 router.begin(new Request.OpenMerge(state.id(), entry), RequestAge.checkFor(table, key), table.pin())
                         .finish()
                         .job());
         return opened.equals(id)
                 ? info(id, plan, IntStream.range(0, tasks).boxed().toList(), null)
-                : get(opened.toString());
+                : LedgerlineException.afterWriting("The merge " + opened + " was opened", () -> get(opened.toString()));
     }
 
     /** @param oldestSlot the merge is named after it, so that cleanup spares its key sets for as long as it is open */
@@ -251,7 +255,8 @@ public final class Merges {
             throw LedgerlineException.badRequest(
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
-        IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
+        misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
+IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
         TaskResult found = new Results(table).lookUp(result);
         return () -> new MergeObjects(storage, merge).writeResult(task, found);
     }
@@ -271,9 +276,15 @@ public final class Merges {
                         || table.head().leads(state)
                 ? null
                 : new Results(table).gatherForSequencer(open);
-        return router.begin(new Request.CommitMerge(merge, stated, gathered), AgeCheck.NONE, table.pin())
-                .finish()
-                .number();
+        try {
+            // An open merge has not been committed, however old the request is.
+            return router.begin(new Request.CommitMerge(merge, stated, gathered), AgeCheck.NONE, table.pin()).finish().number();
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.NOT_FOUND) {
+                RequestAge.requireRemembered(table, merge);
+            }
+            throw e;
+        }
     }
 
     public void abandon(String id) {

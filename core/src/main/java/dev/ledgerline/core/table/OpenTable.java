@@ -160,7 +160,7 @@ final class OpenTable {
     }
 
     Merges merges(TableLog pinned) {
-        return new Merges(pinned, planner, router, recovery);
+        return new Merges(pinned, planner, router, recovery, new MisplacedFiles(root, pinned));
     }
 
     /** About the heap that it holds now, outside the cache. */

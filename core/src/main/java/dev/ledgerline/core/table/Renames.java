@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import java.util.Optional;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -40,7 +41,7 @@ record Renames(NameChanges names, Catalog catalog, TableFinder finder) {
             return names.publish(source, departure, null, Long.MAX_VALUE).equals(departure) ? state.id() : null;
         });
         // Whoever looks at the new name publishes its record.
-        catalog.newest(to);
+        LedgerlineException.afterWriting("The table was renamed to " + to, () -> Optional.ofNullable(catalog.newest(to)));
         return id;
     }
 

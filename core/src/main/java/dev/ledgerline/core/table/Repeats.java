@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.log.LastingKeys;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -24,8 +26,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognises a repeated commit that no longer reads as its first copy did. Statistics of unknown columns are skipped,
- * so a column that was added in between can give the same text another digest, or make it invalid. Thread-safe.
+ * Looks for a commit's first copy, so that a repeat in another spelling is read by the same columns. It decides nothing:
+ * the sequencer does. Thread-safe.
  */
 final class Repeats {
     private final TableLog table;
@@ -73,29 +75,15 @@ final class Repeats {
         return options.schemaVersion() != null && state.hasChangedColumnsSince(options.schemaVersion());
     }
 
-    /** The answer if {@code change} is the earlier one but for statistics of columns that the table has gained. */
-    @Nullable
-    CommitResult answerByFewerColumns(TableState head, Change change, Receipt earlier) {
-        int leaves = head.definition().keyCount();
-        TableDefinition oldest =
-                earlier.version() < head.oldestVersion() ? null : definitionAt(head, head.oldestVersion());
-        int fewest = oldest == null ? 1 : oldest.keyCount();
-        if (fewest == leaves) {
-            return null;
-        }
-        long[] byLeaves = new long[leaves + 1];
-        for (MaskedRun run : storage.openWhole(change.adds())) {
-            for (int part = 0; part < run.run().partCount(); part++) {
-                RowSteps.forEach(run, part, rows -> ActionDigest.sumAddsByLeaves(rows, byLeaves));
-            }
-        }
-        for (int count = fewest; count < leaves; count++) {
-            CommitResult result = earlier.answerTo(change.digest() - byLeaves[leaves] + byLeaves[count]);
-            if (result != null) {
-                return result;
-            }
-        }
-        return null;
+    /** By its key, or by its epoch. */
+    boolean mayBeRepeat(CommitOptions options) {
+        TableState head = table.current();
+        Entry.Epoch last = options.app() == null ? null : head.epochs().get(options.app());
+        Long epoch = options.epoch();
+        return (last != null && epoch != null && epoch <= last.number())
+                || find(head, options) != null
+                // These are found only by the whole text.
+                || (Objects.requireNonNull(table.pin()).isUndated() && head.layout().keys().stream().anyMatch(LastingKeys::include));
     }
 
     /** Whether the table still has the key of every write that was sent after {@code version} was made. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.run.RunId;
 import static dev.ledgerline.core.log.Receipts.ALWAYS_YOUNG;
 
 import dev.ledgerline.api.ErrorCode;
@@ -40,6 +41,19 @@ final class RequestAge {
                 throw tooOld(age, "keys are kept for " + kept);
             }
         };
+    }
+
+    /** For the commit of a merge that the table does not know. Throws if it may have been committed and forgotten. */
+    static void requireRemembered(TableLog table, RunId merge) {
+        TableState state = table.current();
+        Position stated = Objects.requireNonNull(table.pin()).stated();
+        boolean isSameLog = stated == null || stated.incarnation().equals(table.positions().incarnation());
+        if (!isSameLog || state.layout().forgottenSlot() > merge.bornSlot()) {
+            throw new PositionException(
+                    PositionException.Reason.STALE,
+                    "Merge " + merge + " has ended, and the table has forgotten keys, or been replaced, since it was opened."
+                            + " So it may have been committed. Look at the table before you delete its files.");
+        }
     }
 
     /** If this process has sent a copy that may have landed, the client must not renew its position. */

@@ -83,6 +83,12 @@ public final class Table {
         return this;
     }
 
+    /** Makes this the handle of a request that may be of any age. The key of its write is kept for good. */
+    public Table forUndatedRequest() {
+        pin.setUndated();
+        return this;
+    }
+
     /** Makes this the handle of one request, whose client had seen that position when it sent the first copy. */
     public Table forRequestAfter(@Nullable Position seen) {
         pin.setStated(seen);
@@ -201,12 +207,12 @@ public final class Table {
     }
 
     public ChangeBuilder newChange() {
-        return newChange(CommitOptions.NONE);
+        return resolver.serving(on -> on.commits().newChange(on.table().current()));
     }
 
-    /** For a commit with these options. A repeat is read by the columns that its first copy was read by. */
-    public ChangeBuilder newChange(CommitOptions options) {
-        return resolver.serving(on -> on.commits().newChange(on.table().current(), options));
+    /** For a commit of any number of JSON Lines. */
+    public CommitUpload newUpload(CommitOptions options) {
+        return resolver.serving(on -> on.commits().newUpload(resolver, options));
     }
 
     /** For an import, which reads actions by the columns that the table is about to have. */
@@ -259,7 +265,7 @@ public final class Table {
 
     /** Like {@link #commitLines}, but leaves the wait for the log to the caller, which keeps {@code lines} until it has finished. */
     public Pending<CommitResult> beginCommit(byte[] lines, int length, CommitOptions options) {
-        return resolver.serving(on -> on.commits().commitLines(lines, length, options))
+        return resolver.serving(on -> on.commits().commitLines(resolver, lines, length, options))
                 .retrying(TableEndedException.class, ended -> beginCommit(lines, length, options));
     }
 
@@ -284,7 +290,12 @@ public final class Table {
 
     /** Commits a new version with exactly the files and epochs of {@code version}. The definition stays as it is. */
     public long restore(long version, CommitOptions options) {
-        return resolver.withHead((on, head) -> on.commits().restore(head, version, options));
+        return restore(At.version(version), options);
+    }
+
+    /** The same for the version that a number, a time or a tag stands for. */
+    public long restore(At at, CommitOptions options) {
+        return resolver.serving(on -> on.commits().restore(at, () -> on.shared().recovery().around(() -> TableResolver.versionAt(on.table(), on.table().current(), at)), options));
     }
 
     /**

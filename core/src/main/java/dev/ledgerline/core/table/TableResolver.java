@@ -51,15 +51,19 @@ final class TableResolver {
         if (at.isNewest()) {
             return work.apply(head);
         }
-        long version = at.tag() != null
+        return table.at(head, versionAt(table, head, at), state -> {
+            table.versions().requireRetained(head, state);
+            return work.apply(state);
+        });
+    }
+
+    /** For any but the newest. */
+    static long versionAt(TableLog table, TableState head, At at) {
+        return at.tag() != null
                 ? head.taggedVersion(at.tag())
                 : at.version() != null
                         ? at.version()
                         : table.versions().at(head, Objects.requireNonNull(at.timestamp()));
-        return table.at(head, version, state -> {
-            table.versions().requireRetained(head, state);
-            return work.apply(state);
-        });
     }
 
     <T> T withHead(BiFunction<Served, TableState, T> work) {

@@ -112,7 +112,7 @@ class CommitEffectTest {
             merges.putResult(merge, 0, result.finish());
         }
         commit(PLAIN, remove("small"), add("packed"));
-        node.ledger.tidy();
+        node.ledger.tend();
 
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, PLAIN.withByRow(true)));
     }

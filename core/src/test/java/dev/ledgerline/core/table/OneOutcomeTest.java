@@ -1,5 +1,9 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.schema.ColumnChanges;
+import dev.ledgerline.api.Json;
+import java.util.function.Consumer;
+import dev.ledgerline.api.Position;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,30 +67,158 @@ class OneOutcomeTest {
         assertRefused(ErrorCode.BAD_REQUEST, () -> send(follower, weighing("b", weight), streamed));
     }
 
-    @Test
-    void aRepeatIsKnownIfTheColumnWasAddedWhileTheFirstCopyWasRead() {
+    @ParameterizedTest
+    @ValueSource(strings = {"add", "rename", "drop"})
+    void aRepeatIsKnownIfTheColumnsChangedWhileTheFirstCopyWasRead(String change) {
         byte[] lines = weighing("a", "2");
-        Change first;
-        try (ChangeBuilder builder = sequencer.table().newChange(KEYED)) {
-            builder.feed(lines, 0, lines.length);
-            first = builder.finish();
+        long version;
+        addColumn("spare");
+        try (CommitUpload first = sequencer.table().newUpload(KEYED)) {
+            first.feed(lines, lines.length);
+            changeColumns(change);
+            version = first.commit(lines, 0).version();
         }
-        addWeight();
-        long version = sequencer.table().commit(first, KEYED);
 
         assertThat(send(follower, lines, true)).isEqualTo(version);
         assertThat(send(follower, lines, false)).isEqualTo(version);
     }
 
-    @Test
-    void aRepeatIsKnownAfterTheVersionThatLackedTheColumnHasExpired() {
-        long version = send(sequencer, weighing("a", "2"), false);
-        cluster.model.apply(Edit.add("a", 1));
-        addWeight();
-        cluster.model.set(cluster.model.newest());
-        sequencer.outliveRetention();
+    @ParameterizedTest
+    @CsvSource({"add, 2", "add, '\"heavy\"'", "rename, 2", "drop, 2"})
+    void aRepeatIsKnownAfterItsColumnsHaveChangedAndExpired(String change, String weight) {
+        addColumn("spare");
+        byte[] lines = weighing("a", weight);
+        long version = send(sequencer, lines, false);
+        changeColumns(change);
+        expireVersions();
 
-        assertThat(send(follower, weighing("a", "2"), true)).isEqualTo(version);
+        assertThat(send(follower, lines, true)).isEqualTo(version);
+        assertThat(send(follower, lines, false)).isEqualTo(version);
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> send(follower, weighing("a", weight + " "), false));
+        assertRefused(ErrorCode.BAD_REQUEST, () -> send(follower, weighing("b", "2"), false));
+    }
+
+    @Test
+    void noRefusalComesBeforeTheLookAtAForgottenKey() {
+        Table first = follower.table();
+        String merge = first.merges().open(MERGE).id();
+        follower.handIn(merge, 0, Edit.add("merged", 1));
+        Position sentAt = first.position();
+        byte[] handle = sequencer.stored(Edit.add("handled", 1)).toBytes();
+        byte[] lines = weighing("a", "\"heavy\"");
+        List<Consumer<Table>> writes = List.of(
+                table -> table.merges().commit(merge),
+                table -> table.commitHandle(handle, CommitOptions.NONE.withIdempotencyKey("handle")),
+                table -> table.commitLines(lines, lines.length, KEYED),
+                table -> table.commitLines(lines, lines.length, KEYED.withSchemaVersion(0)));
+        writes.forEach(write -> write.accept(first));
+        changeColumns("add");
+        changeColumns("rename");
+        sequencer.table().checkpoint(true);
+        outliveKeys();
+        expireVersions();
+        expireVersions();
+
+        for (Consumer<Table> write : writes) {
+            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> write.accept(follower.table().forRequestAfter(sentAt)));
+        }
+    }
+
+    @Test
+    void anUndatedCopyGetsItsFirstAnswerHoweverLateItIs() {
+        Table undated = follower.table().forUndatedRequest();
+        CommitOptions sixth = CommitOptions.NONE.withIdempotencyKey("early").withVersion(6);
+        assertRefused(ErrorCode.CONFLICT, () -> TableFixture.commit(undated, Edit.add("c", 1), true, sixth));
+        assertThat(TableFixture.commit(undated, Edit.add("a", 1), true, KEYED)).isEqualTo(3);
+        sequencer.send(Edit.remove("a"), CommitOptions.NONE);
+        outliveKeys();
+        assertThat(TableFixture.commit(undated, Edit.add("b", 1), true, KEYED)).isEqualTo(5);
+        outliveKeys();
+        sequencer.table().checkpoint(true);
+
+        Table later = cluster.start().table().forUndatedRequest();
+        assertThat(TableFixture.commit(later, Edit.add("a", 1), true, KEYED)).isEqualTo(3);
+        assertThat(TableFixture.commit(later, Edit.add("b", 1), true, KEYED)).isEqualTo(5);
+        assertRefused(ErrorCode.CONFLICT, () -> TableFixture.commit(later, Edit.add("c", 1), true, sixth));
+        assertThat(later.verify().problems()).isEmpty();
+    }
+
+    @Test
+    void aMergeNeverLandsByARequestThatGotAConflict() {
+        Merges merges = follower.table().merges();
+        sequencer.commit(Edit.remove("file-1"));
+        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, KEYED));
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("no result yet");
+        follower.handIn(merge, 0, Edit.remove("file-1"));
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("not live");
+        sequencer.table().restore(2, CommitOptions.NONE);
+        outliveKeys();
+
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge));
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, KEYED));
+        assertThat(merges.commit(merge, CommitOptions.NONE.withIdempotencyKey("anew"))).isEqualTo(5);
+    }
+
+    @Test
+    void aRefusalLastsThoughItsTokenGetsAnotherRole() {
+        CommitOptions fourth = KEYED.withVersion(4);
+        assertRefused(ErrorCode.CONFLICT, () -> follower.send(Edit.add("a", 1), fourth.withSender(new Sender("job", true, false))));
+        sequencer.append(1);
+
+        assertRefused(ErrorCode.CONFLICT, () -> follower.send(Edit.add("a", 1), fourth));
+    }
+
+    @Test
+    void noRouteCommitsAFileOfAnEarlierTablesFolder() {
+        sequencer.table().drop();
+        sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION);
+        String merge = follower.table().merges().open(MERGE).id();
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.send(Edit.add("file-1", 1), KEYED));
+        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.handIn(merge, 0, Edit.add("file-1", 1))).hasMessageContaining("an earlier table");
+    }
+
+    @Test void aKeyOpensOneMerge() {
+        String merge = follower.table().merges().open(MERGE, "key").id();
+        sequencer.table().checkpoint(false);
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().merges().open(MergeRequest.of("id = 1", 1), "key"));
+        assertThat(follower.table().merges().open(MERGE, "key").id()).isEqualTo(merge);
+    }
+
+    @Test
+    void aTablesIsolationBindsEveryWriteThatChangesRows() {
+        String merge = follower.table().merges().open(MERGE).id();
+        follower.handIn(merge, 0, Edit.remove("file-1"));
+        sequencer.append(1);
+        sequencer.ledger.tend();
+        sequencer.table().alter(Json.readRequest("{\"properties\":{\"isolation\":\"serializable\"}}".getBytes(UTF_8), TableChange.class));
+        CommitOptions read = CommitOptions.NONE.withReadVersion(2);
+        Edit rewrite = new Edit(Map.of("rewritten", 1L), Set.of("file-2"));
+
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().merges().commit(merge));
+        assertRefused(ErrorCode.CONFLICT, () -> follower.send(rewrite, read));
+        assertThat(TableFixture.commit(follower.table(), rewrite, false, read)).isEqualTo(5);
+    }
+
+    private void changeColumns(String how) {
+        switch (how) {
+            case "add" -> addWeight();
+            case "rename" -> sequencer.table().alter(TableChange.of(ColumnChanges.renaming("id", "number")));
+            default -> sequencer.table().alter(TableChange.of(ColumnChanges.dropping("id")));
+        }
+    }
+
+    private void expireVersions() {
+        long newest = sequencer.version();
+        for (int i = 0; i < 12; i++) {
+            sequencer.table().commit(Change.EMPTY, CommitOptions.NONE);
+            sequencer.ledger.checkpointDue();
+            cluster.clock.advance(Cluster.RETENTION);
+        }
+        sequencer.ledger.clean();
+        assertThat(sequencer.table().log().current().oldestVersion()).isGreaterThan(newest);
     }
 
     @Test
@@ -445,7 +577,10 @@ class OneOutcomeTest {
     }
 
     private void addWeight() {
-        sequencer.table().alter(new TableChange(List.of(Field.of("weight", DataType.Primitive.LONG)), null));
+addColumn("weight");
+}
+
+private void addColumn(String name) { sequencer.table().alter(new TableChange(List.of(Field.of(name, DataType.Primitive.LONG)), null));
     }
 
     private static byte[] weighing(String path, String weight) {
@@ -460,9 +595,9 @@ class OneOutcomeTest {
         if (!streamed) {
             return node.table().commitLines(lines, lines.length, KEYED).version();
         }
-        try (ChangeBuilder builder = node.table().newChange(KEYED)) {
-            builder.feed(lines, 0, lines.length);
-            return node.table().commit(builder.finish(), KEYED);
-        }
+        try (CommitUpload upload = node.table().newUpload(KEYED)) {
+upload.feed(lines, lines.length);
+return upload.commit(lines, 0).version();
+}
     }
 }

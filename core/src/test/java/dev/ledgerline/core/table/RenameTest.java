@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static dev.ledgerline.core.table.TableFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,7 +44,26 @@ class RenameTest {
 
     @AfterEach
     void close() {
-        cluster.close();
+        cluster.close(); }
+
+    @Test
+    void aRenameThatTookEffectNeverSaysThatNothingWasWritten() {
+        int renamed = 0;
+        for (int healthySteps = 0; ; healthySteps++) {
+            try (Cluster copy = cluster.fork()) {
+                Node node = copy.start();
+                node.append(1);
+                node.store.at(healthySteps, step -> true, () -> node.store.failAlways(step -> true));
+                Throwable failure = catchThrowable(() -> node.table().renameTo(NEW, "key"));
+                if (failure == null) {
+                    break;
+                } else if (catchThrowable(() -> copy.start().version()) != null) {
+                    renamed++;
+                    assertThat(((LedgerlineException) failure).code()).as("after %d steps: %s", healthySteps, failure).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+                }
+            }
+        }
+        assertThat(renamed).isPositive();
     }
 
     @ParameterizedTest

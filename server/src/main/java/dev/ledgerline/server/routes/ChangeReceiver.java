@@ -29,19 +29,23 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
     /** What must arrive of any other body before it may queue, so that clients that send nothing take no place. */
     private static final int EARNEST_BYTES = 64 << 10;
 
+    /** Takes a body's slices, in a lane. {@code last} takes the last one, and answers. */
+    record Slices(Consumer<RequestBody> each, Consumer<RequestBody> last) {
+        static Slices of(Consumer<RequestBody> all, Runnable then) {
+            return new Slices(all, all.andThen(slice -> then.run()));
+        }
+    }
+
     /**
-     * {@code then} runs in a lane, and answers.
-     *
      * @param handleLane where a handle is checked, which reads every run that it names
-     * @param withHandle takes a handle instead of {@code newBuilder} and {@code then}, and answers
-     * @param whole takes a small body instead of {@code newBuilder} and {@code then}, and answers
+     * @param withHandle takes a handle instead of {@code reader}, and answers
+     * @param whole takes a small body instead of {@code reader}, and answers
      */
     void receive(
             Exchange exchange,
             Lane handleLane,
             BiConsumer<Table, byte[]> withHandle,
-            Function<Table, ChangeBuilder> newBuilder,
-            BiConsumer<Table, Change> then,
+            Function<Table, Slices> reader,
             @Nullable BiConsumer<Table, RequestBody> whole) {
         RequestBody body = exchange.body();
         if (exchange.headerNames(HttpHeader.CONTENT_TYPE, MediaTypes.CHANGE_HANDLE)) {
@@ -50,15 +54,7 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
                     handle -> exchange.runIn(handleLane, () -> withHandle.accept(tables.open(exchange), handle)));
             return;
         }
-        Runnable parse = () -> {
-            Table table = tables.open(exchange);
-            ChangeBuilder builder = exchange.own(newBuilder.apply(table));
-            feed(exchange, slice -> builder.feed(slice.bytes(), 0, slice.length()), () -> {
-                Change change = builder.finish();
-                builder.close();
-                then.accept(table, change);
-            });
-        };
+        Runnable parse = () -> feed(exchange, reader.apply(tables.open(exchange)));
         Runnable small = whole == null ? parse : () -> whole.accept(tables.open(exchange), body);
         collect(exchange, small, inSlices(exchange, parse));
     }
@@ -73,8 +69,7 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
             KeySetBuilder builder = exchange.own(tables.open(exchange).newKeySet(column));
             feed(
                     exchange,
-                    slice -> builder.feed(slice.bytes(), 0, slice.length()),
-                    () -> exchange.sendJson(201, builder.finish()));
+                    Slices.of(slice -> builder.feed(slice.bytes(), 0, slice.length()), () -> exchange.sendJson(201, builder.finish())));
         };
         collect(exchange, parse, inSlices(exchange, parse));
     }
@@ -116,19 +111,14 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
         }
     }
 
-    private void feed(Exchange exchange, Consumer<RequestBody> slices, Runnable then) {
-        RequestBody body = exchange.body();
-        slices.accept(body);
-        if (body.isComplete()) {
-            then.run();
-        } else {
+    private void feed(Exchange exchange, Slices slices) { RequestBody body = exchange.body(); if (body.isComplete()) { slices.last.accept(body); } else { slices.each.accept(body);
             cores.yieldToUrgent();
             body.clear();
             body.fill(
                     SLICE_BYTES,
                     () -> exchange.resume(() -> {
                         exchange.steps().dropIfAbandoned(lanes.uploads());
-                        feed(exchange, slices, then);
+                        feed(exchange, slices);
                     }));
         }
     }

@@ -1,5 +1,7 @@
 package dev.ledgerline.server.routes;
 
+import java.time.Instant;
+import dev.ledgerline.core.table.CommitUpload;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -20,7 +22,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
             "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter&schemaVersion&byRow&mergeKey";
 
-    record RestoreRequest(@Nullable Long version) {}
+    record RestoreRequest(@Nullable Long version, @Nullable Instant timestamp, @Nullable String tag) {}
 
     /** @param keptColumns those that the table has and the restored version lacked */
     record RestoreReply(
@@ -43,8 +45,12 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 exchange,
                 lanes.commits(),
                 (table, handle) -> exchange.sendJson(200, table.commitHandle(handle, options)),
-                table -> table.newChange(options),
-                (table, change) -> exchange.sendJson(200, table.commitForResult(change, options)),
+                table -> {
+                    CommitUpload upload = exchange.own(table.newUpload(options));
+                    return new ChangeReceiver.Slices(
+                            slice -> upload.feed(slice.bytes(), slice.length()),
+                            last -> exchange.sendJson(200, upload.commit(last.bytes(), last.length())));
+                },
                 (table, body) -> exchange.steps()
                         .await(
                                 table.beginCommit(body.bytes(), body.length(), options),
@@ -56,29 +62,26 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private void restore(Exchange exchange) {
         CommitOptions options = optionsOf(exchange);
         exchange.runWithJson(lanes.heavy(), RestoreRequest.class, request -> {
-            if (request.version() == null) {
+            At at = new At(request.version(), request.timestamp(), request.tag());
+if (at.isNewest()) {
                 throw LedgerlineException.badRequest("Say which \"version\" to restore.");
             }
             Table table = tables.open(exchange);
-            long version = table.restore(request.version(), options);
-            exchange.sendJson(200, new RestoreReply(version, columnsAdded(table, request.version(), version)));
+            long version = table.restore(at, options);
+            exchange.sendJson(200, new RestoreReply(version, columnsAdded(table, at, version)));
         });
     }
 
-    /** The restore has been made, so a failure to read must neither hide that nor promise that nothing was written. */
-    private static List<String> columnsAdded(Table table, long from, long to) {
+    /** A repeat may come when those versions are gone. */
+    private static List<String> columnsAdded(Table table, At from, long to) {
         try {
-            return table.describe(At.version(to))
-                    .definition()
-                    .columnsNotIn(table.describe(At.version(from)).definition());
+            return LedgerlineException.afterWriting("The restore is version " + to,
+                    () -> table.describe(At.version(to)).definition().columnsNotIn(table.describe(from).definition()));
         } catch (LedgerlineException e) {
-            if (e.code() == ErrorCode.VERSION_EXPIRED || e.code() == ErrorCode.NOT_FOUND) {
-                return List.of();
+            if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                throw e;
             }
-            throw new LedgerlineException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "The restore is version " + to + ", but reading it back failed: " + e.detail(),
-                    e);
+            return List.of();
         }
     }
 

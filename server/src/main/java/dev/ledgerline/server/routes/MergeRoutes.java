@@ -1,5 +1,6 @@
 package dev.ledgerline.server.routes;
 
+import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeRequest;
@@ -76,7 +77,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
 
     private void commit(Exchange exchange) {
         CommitOptions stated = CommitOptions.NONE
-                .withStoredAfter(Tables.storedAfter(exchange))
+                .withIdempotencyKey(CommitRoutes.keyOf(exchange)).withStoredAfter(Tables.storedAfter(exchange))
                 .withByRow(exchange.query().flag("byRow"))
                 .withSender(ClientFeatures.sender(exchange));
         exchange.runIn(
@@ -117,10 +118,12 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                         exchange.sendJson(200, Map.of("task", number));
                     });
                 },
-                table -> table.merges().newResult(id(exchange), schemaVersion),
-                (table, change) -> {
-                    table.merges().putResult(id(exchange), number, change, schemaVersion);
-                    exchange.sendJson(200, Map.of("task", number));
+                table -> {
+                    ChangeBuilder builder = exchange.own(table.merges().newResult(id(exchange), schemaVersion));
+                    return ChangeReceiver.Slices.of(slice -> builder.feed(slice.bytes(), 0, slice.length()), () -> {
+                        table.merges().putResult(id(exchange), number, builder.finish(), schemaVersion);
+                        exchange.sendJson(200, Map.of("task", number));
+                    });
                 },
                 null);
     }

@@ -29,6 +29,9 @@ public record Tables(Ledger ledger, Resources resources) {
         admit(ledger, exchange, exchange.table());
         Table table = identified(exchange, ledger.table(exchange.table(), id))
                 .forRequestAfter(position(Position.HEADER, exchange.header(Position.HEADER)));
+        if (exchange.header(Position.HEADER) == null && exchange.header(TimeHeaders.SENT) == null) {
+            table.forUndatedRequest();
+        }
         boolean isDatedByTime = exchange.header(Position.HEADER) == null
                 || exchange.header(TimeHeaders.SENT) != null
                 || exchange.header(TimeHeaders.AGE) != null;

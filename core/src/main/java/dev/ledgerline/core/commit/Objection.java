@@ -1,0 +1,14 @@
+package dev.ledgerline.core.commit;
+
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.ErrorCode;
+/**
+ * A refusal that was found before the sequencer's turn. It holds only if no copy of the write has landed, which the
+ * sequencer alone can tell.
+ */
+public record Objection(ErrorCode code, String detail) {
+    LedgerlineException at(TableState draft) {
+        return new LedgerlineException(code, detail, null, code == ErrorCode.CONFLICT ? draft.version() : null);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.ledgerline.core.commit;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Receipt;
+import java.util.function.LongFunction;
+import dev.ledgerline.core.log.Entry;
+import java.util.List;
+import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.LastingKeys;
+import dev.ledgerline.core.log.Sent;
+import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.core.sequence.TableLog;
+/**
+ * Decides what a write that makes a version is told, whichever route it came by. In this order: the answer that its key
+ * has; nothing, if the key may have been forgotten; the refusal that its key has; and only then the table's present
+ * state. Not thread-safe.
+ */
+final class WriteOutcome {
+    private final TableLog table;
+    private final CommitRequest request;
+    private final KeySearch key;
+    private final KeyAbsence absence;
+    private final LastingRefusal refusal;
+
+    private long preparedMillis;
+    private CommitResult result = CommitResult.at(0);
+
+    WriteOutcome(TableLog table, CommitRequest request) {
+        this.table = table;
+        this.request = request;
+        Sent sent = request.sent();
+        this.key = new KeySearch(
+                table.storage(),
+                request.key(),
+                sent != null && sent.isUndated() && sent.text() != null ? LastingKeys.keyOf(request.key(), sent.text()) : null);
+        this.absence = new KeyAbsence(table, request);
+        this.refusal = new LastingRefusal(table.storage(), request);
+    }
+
+    /** Whether the answer needs no look at the actions. */
+    boolean isDecidedIn(TableState state) {
+        return !request.isFor(state) || key.findIn(state.layout()) != null || refusal.findIn(state) != null;
+    }
+
+    /** For a state in which it is not decided. */
+    void noteNewIn(TableState recent) {
+        absence.noteIn(recent);
+    }
+
+    void notePrepared() {
+        preparedMillis = table.clock().latestMillis();
+    }
+
+    /** @param anew given the time, returns entries that end with a commit or a skipped epoch, or throws a refusal */
+    List<Entry> decide(TableState draft, LongFunction<List<Entry>> anew) {
+        refusal.forget();
+        table.requireSame(draft, request.tableId());
+        Receipt earlier = key.findIn(draft.layout());
+        if (earlier != null) {
+            result = answerFrom(earlier);
+            return List.of();
+        }
+        absence.requireCertain();
+        if (request.schemaId() != null && request.schemaId() != draft.definition().schemaId()) {
+            // No outcome yet: the sender reads the actions again.
+            throw LedgerlineException.conflict(
+                    "The table's columns have changed since the actions were read. Nothing was written.", draft.version());
+        }
+        long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
+        return refusal.decide(draft, timeMillis, () -> {
+            List<Entry> entries = anew.apply(timeMillis);
+            result = entries.get(entries.size() - 1) instanceof Entry.Commit commit
+                    ? CommitResult.at(commit.version())
+                    : new CommitResult(draft.version(), true);
+            return entries;
+        });
+    }
+
+    boolean isRefusal() {
+        return refusal.isDecided();
+    }
+
+    /** Call it once the decision is durable. */
+    CommitResult answer() {
+        refusal.passOn();
+        return result;
+    }
+
+    private CommitResult answerFrom(Receipt earlier) {
+        if (request.stock() != null || request.merge() != null) {
+            // Its manifests or results may be gone by now, so a repeat is known by its key alone.
+            return earlier.answer();
+        }
+        Sent sent = request.sent();
+        CommitResult answer = earlier.answerTo(sent, request.change().digest());
+        if (answer != null) {
+            return answer;
+        }
+        String used = "This Idempotency-Key was used for version " + earlier.version();
+        // With a schemaId, the sender first reads the actions again, by the columns of that version.
+        if (sent == null || request.schemaId() != null || sent.surelyDiffersFrom(earlier.outcome().sent())) {
+            throw LedgerlineException.badRequest(
+                    used + ", with other actions. Nothing was written. Give each commit a key of its own.");
+        }
+        throw new LedgerlineException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                used + ", and the table cannot tell whether with these actions. This copy wrote nothing."
+                        + " Look at that version before you delete any file.");
+    }
+}
