@@ -10,6 +10,6 @@ Fixed. Listed as commits/04.
 
 **Fix.** An opening also leaves a receipt under its key alone. Another request with that key gets `bad_request`.
 
-**Test.** `OneOutcomeTest.aKeyOpensOneMerge`.
+**Test.** `OneOutcomeTest.aKeyOpensOneMerge`. `MergeRulesTest` had expected the second merge, against the manual.
 
 **Cost.** One more receipt for each keyed opening.

@@ -1,7 +1,7 @@
 package dev.ledgerline.api;
 
-import java.util.function.Supplier;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A failure with a stable code, and a message that names the cause and the remedy. */
@@ -67,7 +67,8 @@ public class LedgerlineException extends RuntimeException {
         } catch (LedgerlineException e) {
             throw e.code().status() < 500
                     ? e
-                    : new LedgerlineException(ErrorCode.OUTCOME_UNKNOWN, written + ", but reading it back failed: " + e.detail(), e);
+                    : new LedgerlineException(
+                            ErrorCode.OUTCOME_UNKNOWN, written + ", but reading it back failed: " + e.detail(), e);
         }
     }
 }

@@ -1,7 +1,5 @@
 package dev.ledgerline.cli;
 
-import org.jspecify.annotations.Nullable;
-import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
@@ -10,6 +8,7 @@ import dev.ledgerline.command.AtOptions;
 import dev.ledgerline.command.Progress;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

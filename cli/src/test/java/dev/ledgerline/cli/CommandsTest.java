@@ -1,6 +1,5 @@
 package dev.ledgerline.cli;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -212,15 +212,20 @@ class CommandsTest {
         String[] alter = {"alter", table, "--retention", "1s", "--idempotency-key", "shorten", "--json"};
         commit(REMOVE_LIGHT);
         String restored = product.output(restore);
-        String[] byTime = {"restore", table, "--timestamp", Instant.now().toString(), "--idempotency-key", "then", "--json"};
+        String[] byTime = {
+            "restore", table, "--timestamp", Instant.now().toString(), "--idempotency-key", "then", "--json"
+        };
         String restoredByTime = product.output(byTime);
         String altered = product.output(alter);
-        for (int asked = 0; product.run("describe", table, "--timestamp", byTime[3]).status() == 0; asked++) { assertThat(asked).as("looks at that version before it expired").isLessThan(100);
+        for (int asked = 0;
+                product.run("describe", table, "--timestamp", byTime[3]).status() == 0;
+                asked++) {
+            assertThat(asked).as("looks at that version before it expired").isLessThan(100);
         }
 
         assertThat(product.output(restore)).isEqualTo(restored);
         assertThat(product.output(byTime)).isEqualTo(restoredByTime);
-assertThat(product.output(alter)).isEqualTo(altered);
+        assertThat(product.output(alter)).isEqualTo(altered);
     }
 
     @Test

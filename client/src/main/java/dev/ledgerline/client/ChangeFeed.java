@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.client.transport.Request;
 import dev.ledgerline.client.transport.Response;
 import dev.ledgerline.client.transport.Transport;
 import java.io.BufferedReader;
@@ -12,20 +13,27 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes commits to a caller exactly once, across broken connections. Every coordinator lists a commit in the order in
- * which it is stored, so a second reply resumes by skipping as many lines as were passed on.
+ * which it is stored, so a second reply begins at the last commit, and skips as many of its lines as were passed on.
  */
 final class ChangeFeed {
     private long passedLines;
     private long skipLines;
     private @Nullable String tableId;
 
+    private boolean hasAdvanced;
+    private long version;
+    private long linesBeforeVersion;
+
     static Transport.Reader<Long> ofOneCommit(ActionSink sink) {
         ChangeFeed feed = new ChangeFeed();
-        return reply -> {
+        return feed.resumable(UnaryOperator.identity(), reply -> {
             ActionReader lines = feed.resume(reply);
             while (lines.advance() != ActionReader.Kind.END) {
                 lines.requireMore();
@@ -34,13 +42,12 @@ final class ChangeFeed {
                 }
             }
             return feed.passedLines;
-        };
+        });
     }
 
-    /** Reads the next range of the same table. */
-    Transport.Reader<Long> ofRange(ChangeListener listener, VersionFloor floor) {
-        passedLines = 0;
-        return reply -> {
+    /** Reads the next range of the same table. {@code after} makes the request for the versions after one. */
+    Transport.Reader<Long> ofRange(ChangeListener listener, VersionFloor floor, LongFunction<Request> after) {
+        return range(after, reply -> {
             ActionReader lines = resume(reply);
             for (ActionReader.Kind kind = lines.advance(); kind != ActionReader.Kind.END; kind = lines.advance()) {
                 lines.requireMore();
@@ -49,19 +56,18 @@ final class ChangeFeed {
                 }
                 if (kind == ActionReader.Kind.COMMIT) {
                     CommitInfo commit = Json.mapper().treeToValue(lines.object(), CommitInfo.class);
-                    floor.raise(reply, commit.version());
+                    begin(commit.version(), reply, floor);
                     Callbacks.run(() -> listener.commit(commit));
                 }
                 lines.passTo(listener);
             }
             return lines.object().path("version").asLong();
-        };
+        });
     }
 
     /** Copies the lines as they came, which is several times faster than reading their statistics. */
-    Transport.Reader<Long> copyingTo(OutputStream out, VersionFloor floor) {
-        passedLines = 0;
-        return reply -> {
+    Transport.Reader<Long> copyingTo(OutputStream out, VersionFloor floor, LongFunction<Request> after) {
+        return range(after, reply -> {
             resumeAt(reply);
             // Latin-1 carries any bytes through unchanged.
             BufferedReader lines = new BufferedReader(new InputStreamReader(reply.body(), ISO_8859_1), 1 << 16);
@@ -71,14 +77,48 @@ final class ChangeFeed {
                 String next = requireLine(lines);
                 if (isNew()) {
                     if (line.startsWith("{\"commit\"")) {
-                        floor.raise(reply, versionIn(line, "commit"));
+                        begin(versionIn(line, "commit"), reply, floor);
                     }
                     write(line, out);
                 }
                 line = next;
             }
             return versionIn(line, "end");
+        });
+    }
+
+    private Transport.Reader<Long> range(LongFunction<Request> after, Transport.Reader<Long> reader) {
+        passedLines = 0;
+        hasAdvanced = false;
+        return resumable(
+                broken -> {
+                    passedLines -= linesBeforeVersion;
+                    linesBeforeVersion = 0;
+                    return after.apply(version - 1);
+                },
+                reader);
+    }
+
+    private Transport.Reader<Long> resumable(UnaryOperator<Request> rest, Transport.Reader<Long> reader) {
+        return new Transport.Reader<>() {
+            @Override
+            public Long read(Response reply) throws IOException {
+                return reader.read(reply);
+            }
+
+            @Override
+            public Optional<Request> rest(Request broken) {
+                Optional<Request> next = hasAdvanced ? Optional.of(rest.apply(broken)) : Optional.empty();
+                hasAdvanced = false;
+                return next;
+            }
         };
+    }
+
+    private void begin(long next, Response reply, VersionFloor floor) {
+        version = next;
+        linesBeforeVersion = passedLines - 1;
+        floor.raise(reply, next);
     }
 
     private static String requireLine(BufferedReader lines) throws IOException {
@@ -121,6 +161,7 @@ final class ChangeFeed {
             return false;
         }
         passedLines++;
+        hasAdvanced = true;
         return true;
     }
 }

@@ -1,6 +1,5 @@
 package dev.ledgerline.client;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
@@ -34,12 +33,14 @@ import dev.ledgerline.client.transport.Transport;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,7 +265,9 @@ public final class TableClient {
         return routes.continuing(
                 from,
                 same -> transport.send(
-                        changesRequest(same, from, to, wait), new ChangeFeed().ofRange(listener, routes.floor())));
+                        changesRequest(same, from, to, wait),
+                        new ChangeFeed()
+                                .ofRange(listener, routes.floor(), after -> changesRequest(same, after, to, wait))));
     }
 
     /** Like {@link #changes}, as the coordinator's own JSON Lines without the end line. Buffer {@code out}. */
@@ -272,7 +275,9 @@ public final class TableClient {
         return routes.continuing(
                 from,
                 same -> transport.send(
-                        changesRequest(same, from, to, wait), new ChangeFeed().copyingTo(out, routes.floor())));
+                        changesRequest(same, from, to, wait),
+                        new ChangeFeed()
+                                .copyingTo(out, routes.floor(), after -> changesRequest(same, after, to, wait))));
     }
 
     /**
@@ -281,20 +286,24 @@ public final class TableClient {
      * @param goOn asked whenever the listener has caught up, and every so often while nothing is committed
      */
     public void follow(long from, ChangeListener listener, BooleanSupplier goOn) {
-        followWith(feed -> feed.ofRange(listener, routes.floor()), from, goOn);
+        followWith((feed, after) -> feed.ofRange(listener, routes.floor(), after), from, goOn);
     }
 
     /** Like {@link #follow}, in the form of {@link #copyChanges}. */
     public void followCopying(long from, OutputStream out, BooleanSupplier goOn) {
-        followWith(feed -> feed.copyingTo(out, routes.floor()), from, goOn);
+        followWith((feed, after) -> feed.copyingTo(out, routes.floor(), after), from, goOn);
     }
 
-    private void followWith(Function<ChangeFeed, Transport.Reader<Long>> reader, long from, BooleanSupplier goOn) {
+    private void followWith(
+            BiFunction<ChangeFeed, LongFunction<Request>, Transport.Reader<Long>> reader,
+            long from,
+            BooleanSupplier goOn) {
         ChangeFeed feed = new ChangeFeed();
         routes.continuing(from, same -> {
+            LongFunction<Request> after = version -> changesRequest(same, version, null, LONG_POLL);
             long reached = from;
             do {
-                reached = transport.send(changesRequest(same, reached, null, LONG_POLL), reader.apply(feed));
+                reached = transport.send(after.apply(reached), reader.apply(feed, after));
             } while (goOn.getAsBoolean());
             return reached;
         });
@@ -345,9 +354,7 @@ public final class TableClient {
         which.compute("timestamp", (name, none) -> at.timestamp());
         which.compute("tag", (name, none) -> at.tag());
         return routes.keyedChange(
-                commitRequest("/restore", options)
-                        .json(which)
-                        .lengthy(),
+                commitRequest("/restore", options).json(which).lengthy(),
                 options.idempotencyKey(),
                 false,
                 routes::version);

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -158,6 +159,26 @@ class PlanTest extends Fakes {
         assertThat(tableWhoseFirstFeedBreaks().copyChanges(0, null, Duration.ZERO, out))
                 .isEqualTo(1);
         assertThat(out.toString(UTF_8)).isEqualTo(changeLines());
+    }
+
+    @Test
+    void aFeedThatGetsFurtherOutlastsAnyNumberOfBreaks() throws IOException {
+        String end = "{\"end\":{\"version\":5}}\n";
+        IntFunction<String> commit = version -> changeLines().replace("\"version\":1", "\"version\":" + version);
+        FakeCoordinator flaky = coordinator(request -> {
+            if (!request.target().contains("/changes")) {
+                return version(5);
+            }
+            int from = Integer.parseInt(request.target().replaceAll(".*from=([0-9]+).*", "$1"));
+            String reply = ok(commit.apply(from + 1) + commit.apply(from + 2) + end);
+            return from == 3 ? reply : cutOff(reply, 60);
+        });
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+
+        client(Duration.ofMillis(200), flaky).table("t").withId("first").copyChanges(0, null, Duration.ZERO, out);
+
+        assertThat(out.toString(UTF_8))
+                .isEqualTo(IntStream.rangeClosed(1, 5).mapToObj(commit).collect(Collectors.joining()));
     }
 
     private static String changeLines() {

@@ -25,10 +25,11 @@ final class Call<T> {
 
     private final Transport transport;
     private final Endpoints endpoints;
-    private final Request request;
+
     private final Transport.Reader<T> reader;
     private final Set<Endpoint> tried = new HashSet<>();
     private final Set<Endpoint> lackingPosition = new HashSet<>();
+    private Request request;
     private String lastFailure = "";
     private long firstFailureNanos;
     private long retryAfterMillis;
@@ -73,6 +74,11 @@ final class Call<T> {
                 noteBreak(race, e);
             } catch (IOException e) {
                 noteBreak(race, e);
+                reader.rest(request).ifPresent(rest -> {
+                    request = rest;
+                    failures = 0;
+                    pauses = 0;
+                });
             }
             awaitNextAttempt(race.hedging());
         }

@@ -5,6 +5,7 @@ import dev.ledgerline.api.ServerTiming;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
 
 /** Sends requests to a set of coordinators until one of them serves each. Thread-safe. */
 public final class Transport implements AutoCloseable {
@@ -14,6 +15,11 @@ public final class Transport implements AutoCloseable {
     public interface Reader<T> {
         /** On returning it owns {@code reply}. An {@code IOException} has the request sent again. */
         T read(Response reply) throws IOException;
+
+        /** After a break: the request for what is left, if this has got further since it was last asked. */
+        default Optional<Request> rest(Request broken) {
+            return Optional.empty();
+        }
     }
 
     private final TransportSettings settings;

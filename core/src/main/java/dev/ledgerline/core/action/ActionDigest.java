@@ -9,10 +9,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.run.WidenedDecimals;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Tells a repeated commit from another one under the same idempotency key. It is a sum over actions of a hash of their
@@ -47,7 +44,8 @@ public final class ActionDigest {
      * Of the paths and those statistics alone, for comparing entries. A decimal's bounds count the same before and after
      * it is widened.
      */
-    public static long ofStatistics(RowBatch rows, Predicate<StreamId> among) { long[] hashes = ofPaths(rows);
+    public static long ofStatistics(RowBatch rows, Predicate<StreamId> among) {
+        long[] hashes = ofPaths(rows);
         for (StreamId stream : rows.streams()) {
             if (among.test(stream)) {
                 Vector values = rows.vector(stream);

@@ -47,7 +47,7 @@ public final class ActionSchema {
     private final List<Integer> mayBeNarrow;
     private final ActionSchema unstated;
     private final int schemaId;
-private int retainedBytes;
+    private int retainedBytes;
 
     private ActionSchema(TableDefinition table, Dialect dialect) {
         this(table, dialect, List.of());
@@ -58,7 +58,7 @@ private int retainedBytes;
         this.mayBeNarrow = mayBeNarrow;
         this.misleadingName = table.misleadingName().orElse(null);
         this.dialect = dialect;
-this.schemaId = table.schemaId();
+        this.schemaId = table.schemaId();
         this.root = table.root();
         doubtfulNullCounts = dialect.isFromDelta() ? DeltaNullCounts.doubtful(table) : Set.of();
         streams.add(StreamId.NUM_RECORDS);
@@ -111,10 +111,10 @@ this.schemaId = table.schemaId();
     }
 
     public int schemaId() {
-return schemaId;
-}
+        return schemaId;
+    }
 
-/** Every stream that this table's rows can have. Do not change the list. */
+    /** Every stream that this table's rows can have. Do not change the list. */
     public List<StreamId> streams() {
         return streams;
     }

@@ -1,16 +1,13 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeKey;
 import dev.ledgerline.api.TableChange;
-import dev.ledgerline.core.log.Outcome;
-import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sort.Change;
@@ -45,7 +42,9 @@ public record CommitRequest(
         boolean imported,
         @Nullable Integer schemaId,
         @Nullable Long checkedSlot,
-        @Nullable StockAppend stock, @Nullable Sent sent, @Nullable Objection objection) {
+        @Nullable StockAppend stock,
+        @Nullable Sent sent,
+        @Nullable Objection objection) {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final Pattern FINGERPRINT = Pattern.compile("\\p{Graph}{1,64}");
 
@@ -73,7 +72,19 @@ public record CommitRequest(
                     "A commit's where and isolation describe a read, so give its readVersion too.");
         }
         return new CommitRequest(
-                tableId, change, options, keyOf(options, platform), null, null, null, false, null, null, null, null, null);
+                tableId,
+                change,
+                options,
+                keyOf(options, platform),
+                null,
+                null,
+                null,
+                false,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     public static String keyOf(CommitOptions options, Platform platform) {
@@ -101,31 +112,59 @@ public record CommitRequest(
 
     public CommitRequest checkedAt(long slot) {
         return new CommitRequest(
-                tableId, change, options, key, alteration, restoredVersion, merge, imported, schemaId, slot, stock, sent, objection);
+                tableId,
+                change,
+                options,
+                key,
+                alteration,
+                restoredVersion,
+                merge,
+                imported,
+                schemaId,
+                slot,
+                stock,
+                sent,
+                objection);
     }
 
     public CommitRequest sentAs(Sent how) {
         return options.idempotencyKey() == null
                 ? this
-                : new CommitRequest(tableId, change, options, key, alteration, restoredVersion, merge, imported, schemaId, checkedSlot, stock, how, objection);
+                : new CommitRequest(
+                        tableId,
+                        change,
+                        options,
+                        key,
+                        alteration,
+                        restoredVersion,
+                        merge,
+                        imported,
+                        schemaId,
+                        checkedSlot,
+                        stock,
+                        how,
+                        objection);
     }
 
     /** The same without its actions. It gets {@code refusal}, unless it is a repeat. */
     public CommitRequest objecting(LedgerlineException refusal) {
         Change nothing = new Change(List.of(), List.of(), false, change.digest());
         Objection reason = new Objection(refusal.code(), refusal.detail());
-        return new CommitRequest(tableId, nothing, options, key, null, null, merge, false, schemaId, null, null, sent, reason);
+        return new CommitRequest(
+                tableId, nothing, options, key, null, null, merge, false, schemaId, null, null, sent, reason);
     }
 
     public CommitRequest fromStockWriter(StockAppend append) {
         requireShort(
                 "name of the stream",
                 append.progress() == null ? null : append.progress().app());
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, null, null, append, null, null);
+        return new CommitRequest(
+                tableId, change, options, key, null, null, null, false, null, null, append, null, null);
     }
 
     public CommitRequest importing() {
-        return new CommitRequest(tableId, change, options, key, alteration, null, null, true, null, null, null, null, null);
+        return new CommitRequest(
+                tableId, change, options, key, alteration, null, null, true, null, null, null, null, null);
     }
 
     public CommitRequest readBySchema(int id) {
@@ -141,10 +180,9 @@ public record CommitRequest(
     /** The sequencer works the actions out, and a repeat would have others, so the digest is of the version. */
     public CommitRequest restoring(long version) {
         Change actions = new Change(List.of(), List.of(), true, digestOf("restore " + version));
-        return new CommitRequest(tableId, actions, options, key, null, version, null, false, null, null, null, null, null);
+        return new CommitRequest(
+                tableId, actions, options, key, null, version, null, false, null, null, null, null, null);
     }
-
-    
 
     /** Whether a coordinator made its runs for this request, so that no other commit can have them. */
     boolean isFromLines() {

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -12,7 +13,6 @@ import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.Sizes;
@@ -29,6 +29,7 @@ import dev.ledgerline.core.snapshot.Resolution;
 import dev.ledgerline.core.snapshot.Rows;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -111,7 +112,8 @@ public final class Committer {
         private @Nullable LedgerlineException expired;
 
         private boolean isCovered;
-        
+        private boolean holdsItsFiles;
+        private long longestComparisonNanos;
 
         Attempt(CommitRequest request, @Nullable ReadCheck readCheck) {
             this.request = request;
@@ -134,7 +136,11 @@ public final class Committer {
             Pending<?> decided = table.sequencer().begin(this);
             // What the sender does about a refusal may block.
             return new Pending<>(decided.smooth().thenApply(smooth -> smooth && !outcome.isRefusal()), () -> {
-                decided.finish();
+                try {
+                    decided.finish();
+                } finally {
+                    gate.open(this);
+                }
                 return outcome.answer();
             });
         }
@@ -155,8 +161,6 @@ public final class Committer {
             }
         }
 
-        
-
         @Override
         public void prepare(TableState recent) {
             if (outcome.isDecidedIn(recent) || isStale(recent) || request.objection() != null) {
@@ -175,6 +179,8 @@ public final class Committer {
                 foundRows.resize(
                         resolution.adds().foundBytes() + resolution.removes().foundBytes());
             }
+            takeTurnAtItsFiles(state);
+            long startNanos = table.storage().platform().nanoTime();
             try {
                 tagging.requireRetained(table.versions(), state);
                 singleUse.advance(table.head().peek());
@@ -187,8 +193,22 @@ public final class Committer {
                 expired = e;
             }
             replacements.judge(state, readCheck);
+            longestComparisonNanos =
+                    Math.max(longestComparisonNanos, table.storage().platform().nanoTime() - startNanos);
             gate.pass();
             outcome.notePrepared();
+        }
+
+        /** A large commit whose comparison has been overtaken once keeps others off its files during the next. */
+        private void takeTurnAtItsFiles(TableState state) {
+            if (!replacements.isPreparedFor(state)) {
+                holdsItsFiles = true;
+                gate.close(this, Duration.ofSeconds(1).plusNanos(3 * longestComparisonNanos), change.adds());
+                // Those that have passed the gate already land first.
+                table.sequencer().submit(draft -> List.of());
+            } else if (!holdsItsFiles && !resolution.killedIn(state.files()).isEmpty()) {
+                gate.pass(resolution);
+            }
         }
 
         private boolean hasReadOtherColumns(TableState state) {
@@ -254,13 +274,16 @@ public final class Committer {
                     ? epoch != null && isRepeat(epoch, draft)
                     : stock.isRepeat(draft, change.addCount(), liveAdds(draft));
             if (isRepeat) {
-                
+                if (epoch != null && (stock == null || liveAdds(draft) == 0)) {
+                    requireOwnEpoch(epoch, draft);
+                }
+
                 return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis, request.sent()));
             }
             requireAdmissible(draft);
             Replacements.Verdict joined = replacements.require(draft, readCheck);
             Long revived = revivals.countIn(draft);
-            
+
             Entry commit = new Entry.Commit(
                     draft.version() + 1,
                     timeMillis,
@@ -273,17 +296,43 @@ public final class Committer {
                     options.readVersion() != null,
                     altered(draft),
                     request.merge(),
-                    epoch,
+                    epoch == null ? null : epoch.by(writer()),
                     StockAppend.makeRoomFor(epoch, draft),
                     joined.vectors(),
                     options.mergeKey(),
                     request.kind(),
-                    revived == null ? null : new Entry.Effect(revived, joined.marked(), joined.restated()), request.sent());
+                    revived == null ? null : new Entry.Effect(revived, joined.marked(), joined.restated()),
+                    request.sent());
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
                             .flatMap(List::stream)
                             .toList();
+        }
+
+        /** Under another token, a used epoch may be that of a second writer, whose batches are others. */
+        private void requireOwnEpoch(Entry.Epoch epoch, TableState draft) {
+            Entry.Epoch last = draft.epochs().get(epoch.app());
+            if (last != null
+                    && last.writer() != null
+                    && !last.writer().equals(Objects.toString(options.sender().token(), ""))) {
+                throw conflict(
+                        ("The epoch %d of %s was committed with %s, so this batch %d may be no repeat. Give each writer an app"
+                                        + " of its own, and a token that takes another's place the same name.")
+                                .formatted(
+                                        last.number(),
+                                        epoch.app(),
+                                        last.writer().isEmpty()
+                                                ? "a token without a name"
+                                                : "the token " + last.writer(),
+                                        epoch.number()),
+                        draft);
+            }
+        }
+
+        private @Nullable String writer() {
+            Sender sender = options.sender();
+            return sender.token() == null && sender.onlyAppends() ? "" : sender.token();
         }
 
         /** A writer that gives fingerprints repeats only its last batch, so any other old number stands for new rows. */
@@ -312,9 +361,9 @@ public final class Committer {
 
         private void requireAdmissible(TableState draft) {
             if (request.objection() != null) {
-throw request.objection().at(draft);
-}
-request.requireNext(draft);
+                throw request.objection().at(draft);
+            }
+            request.requireNext(draft);
             requireKnownColumns(draft);
             if (request.stock() != null) {
                 request.stock().requireAdmissible(draft, liveAdds(draft));
@@ -352,9 +401,9 @@ request.requireNext(draft);
                 }
                 // This commit opens its slot, so everything before it is in the log.
                 readCheck.require(draft.beforeThisSlot(), resolution, options.byRow());
-if (change.dataChange() || change.adds().isEmpty()) {
-readCheck.requireTablesIsolation(draft);
-}
+                if (change.dataChange() || change.adds().isEmpty()) {
+                    readCheck.requireTablesIsolation(draft);
+                }
             }
             if (!request.imported()) {
                 resolution.requireRemovesLive(draft.files(), draft.version());

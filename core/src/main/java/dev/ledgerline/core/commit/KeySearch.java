@@ -1,8 +1,8 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.KeyRows;
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Receipts;
@@ -26,7 +26,7 @@ public final class KeySearch {
     private final Storage storage;
     private final String key;
     private final KeyBatch batch;
-private final @Nullable KeyBatch lasting;
+    private final @Nullable KeyBatch lasting;
     private final Set<RunId> asked = new HashSet<>();
     private @Nullable Receipt saved;
 
@@ -80,7 +80,7 @@ private final @Nullable KeyBatch lasting;
         }
         for (DatedRun keys : layout.keys()) {
             KeyBatch sought = LastingKeys.include(keys) ? lasting : batch;
-if (sought != null && !asked.contains(keys.id())) {
+            if (sought != null && !asked.contains(keys.id())) {
                 Run run = storage.runs().open(keys.ref());
                 run.find(sought, (index, row) -> {
                     Receipt found = KeyRows.read(keys, run, row);

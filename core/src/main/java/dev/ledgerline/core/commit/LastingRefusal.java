@@ -28,14 +28,14 @@ final class LastingRefusal {
     private static final int MAX_REASON_CHARS = 1300;
 
     private final String key;
-private final boolean isUndated;
+    private final boolean isUndated;
     /** Null without a client's key, since nobody can then repeat the request, and for one that could not be read. */
     private final @Nullable KeySearch search;
 
     /** That format hashed the token's role too, which can change between copies. */
-private final @Nullable KeySearch ofFormatThree;
+    private final @Nullable KeySearch ofFormatThree;
 
-private volatile @Nullable LedgerlineException decided;
+    private volatile @Nullable LedgerlineException decided;
 
     LastingRefusal(Storage storage, CommitRequest request) {
         // A merge has a key of its own, and can stay open for longer than keys are kept.
@@ -44,7 +44,9 @@ private volatile @Nullable LedgerlineException decided;
         this.isUndated = isMerge || (request.sent() != null && request.sent().isUndated());
         this.key = keyed ? keyOf(request, "") : "";
         this.search = keyed ? new KeySearch(storage, key, isUndated ? key : null) : null;
-this.ofFormatThree = keyed && request.options().sender().onlyAppends() ? new KeySearch(storage, keyOf(request, " append")) : null;
+        this.ofFormatThree = keyed && request.options().sender().onlyAppends()
+                ? new KeySearch(storage, keyOf(request, " append"))
+                : null;
     }
 
     private static String keyOf(CommitRequest request, String role) {
@@ -55,7 +57,13 @@ this.ofFormatThree = keyed && request.options().sender().onlyAppends() ? new Key
         }
         CommitOptions options = request.options();
         if (request.merge() != null) {
-            return KeySearch.hash("refused:" + Arrays.asList(request.key(), options.byRow(), options.sender().knowsVectors(), options.storedAfter(), options.idempotencyKey()));
+            return KeySearch.hash("refused:"
+                    + Arrays.asList(
+                            request.key(),
+                            options.byRow(),
+                            options.sender().knowsVectors(),
+                            options.storedAfter(),
+                            options.idempotencyKey()));
         }
         byte[] meaning = Json.toBytes(Arrays.asList(
                 request.key(),
@@ -81,7 +89,7 @@ this.ofFormatThree = keyed && request.options().sender().onlyAppends() ? new Key
     @Nullable
     Receipt findIn(TableState state) {
         Receipt found = search == null ? null : search.findIn(state.layout());
-return found == null && ofFormatThree != null ? ofFormatThree.findIn(state.layout()) : found;
+        return found == null && ofFormatThree != null ? ofFormatThree.findIn(state.layout()) : found;
     }
 
     /** The entries of {@code decision}, or the one that records its refusal. */

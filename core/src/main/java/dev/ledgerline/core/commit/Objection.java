@@ -1,8 +1,9 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.state.TableState;
+
 /**
  * A refusal that was found before the sequencer's turn. It holds only if no copy of the write has landed, which the
  * sequencer alone can tell.

@@ -1,10 +1,9 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.core.sequence.NotSequencerException;
-import dev.ledgerline.api.schema.TableProperties;
-import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
@@ -14,6 +13,7 @@ import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.StoredVectors;
+import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.PathSet;
@@ -49,6 +49,7 @@ public final class ReadCheck {
 
     /** Whether the table was serializable when this check began. */
     private final boolean followsAppends;
+
     private final List<Planned> planned = new ArrayList<>();
     private long checkedVersion;
     private long checkedSlot;
@@ -63,8 +64,14 @@ public final class ReadCheck {
      */
     private record Planned(RunRef run, RoaringBitmap rows, RoaringBitmap moved, RoaringBitmap marked) {}
 
-    private ReadCheck(TableLog table, Planner planner, long readVersion, Condition where, boolean serializable, boolean followsAppends) {
-this.followsAppends = followsAppends;
+    private ReadCheck(
+            TableLog table,
+            Planner planner,
+            long readVersion,
+            Condition where,
+            boolean serializable,
+            boolean followsAppends) {
+        this.followsAppends = followsAppends;
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
@@ -208,7 +215,8 @@ this.followsAppends = followsAppends;
 
     private LedgerlineException outdated(String reason, TableState state) {
         return LedgerlineException.conflict(
-                reason + ", so the read at version " + readVersion + " is out of date. Nothing was written. Plan again.",
+                reason + ", so the read at version " + readVersion
+                        + " is out of date. Nothing was written. Plan again.",
                 state.version());
     }
 
@@ -326,7 +334,8 @@ this.followsAppends = followsAppends;
     private @Nullable String addedMatch(Entry.Commit commit, Supplier<List<MaskedRun>> adds) {
         boolean conflicts = serializable || commit.guarded();
         if (!(conflicts || (followsAppends && appended == null))
-                || select(new KeySets(storage, planner).narrowAlone(adds.get(), where)).isEmpty()) {
+                || select(new KeySets(storage, planner).narrowAlone(adds.get(), where))
+                        .isEmpty()) {
             return null;
         }
         appended = "Version " + commit.version() + " added a file that may match the condition";

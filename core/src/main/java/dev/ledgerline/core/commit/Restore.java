@@ -4,7 +4,6 @@ import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Proposal;
@@ -50,7 +49,6 @@ final class Restore implements Proposal {
     private Snapshot searched = Snapshot.EMPTY;
     private Duration lastStep = Duration.ZERO;
     private int openSteps;
-    
 
     Restore(TableLog table, CommitGate gate, CommitRequest request, long restored) {
         this.table = table;
@@ -63,7 +61,7 @@ final class Restore implements Proposal {
     }
 
     /** Returns the answer that the request has, now or from before. */
-CommitResult run() {
+    CommitResult run() {
         try {
             table.sequencer().submit(this);
             return outcome.answer();
@@ -178,7 +176,8 @@ CommitResult run() {
         change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
         List<Rows> ended = knowsKilledIn(draft) ? killed : undo.killedIn(draft.files());
         long revived = change.addCount() + change.removeCount() - Rows.count(ended);
-        return new Entry.Commit(draft.version() + 1,
+        return new Entry.Commit(
+                draft.version() + 1,
                 timeMillis,
                 request.operation(false),
                 request.options().author(),
@@ -194,6 +193,7 @@ CommitResult run() {
                 null,
                 null,
                 request.kind(),
-                new Entry.Effect(revived, 0, 0), request.sent());
+                new Entry.Effect(revived, 0, 0),
+                request.sent());
     }
 }

@@ -116,7 +116,7 @@ public record StockAppend(
             if (epoch.number() == UNNUMBERED) {
                 kept.remove(epoch.app());
             } else if (kept.size() < Committer.MAX_APPS) {
-                kept.put(epoch.app(), new Entry.Epoch(epoch.app(), epoch.number(), null));
+                kept.put(epoch.app(), new Entry.Epoch(epoch.app(), epoch.number(), null).by(epoch.writer()));
             }
         }
         if (!fits(next.app(), next.mark(), kept)) {

@@ -1,16 +1,17 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.log.Receipt;
-import java.util.function.LongFunction;
 import dev.ledgerline.core.log.Entry;
-import java.util.List;
-import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.log.LastingKeys;
+import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Sent;
-import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.state.TableState;
+import java.util.List;
+import java.util.function.LongFunction;
+
 /**
  * Decides what a write that makes a version is told, whichever route it came by. In this order: the answer that its key
  * has; nothing, if the key may have been forgotten; the refusal that its key has; and only then the table's present
@@ -33,7 +34,9 @@ final class WriteOutcome {
         this.key = new KeySearch(
                 table.storage(),
                 request.key(),
-                sent != null && sent.isUndated() && sent.text() != null ? LastingKeys.keyOf(request.key(), sent.text()) : null);
+                sent != null && sent.isUndated() && sent.text() != null
+                        ? LastingKeys.keyOf(request.key(), sent.text())
+                        : null);
         this.absence = new KeyAbsence(table, request);
         this.refusal = new LastingRefusal(table.storage(), request);
     }
@@ -62,10 +65,12 @@ final class WriteOutcome {
             return List.of();
         }
         absence.requireCertain();
-        if (request.schemaId() != null && request.schemaId() != draft.definition().schemaId()) {
+        if (request.schemaId() != null
+                && request.schemaId() != draft.definition().schemaId()) {
             // No outcome yet: the sender reads the actions again.
             throw LedgerlineException.conflict(
-                    "The table's columns have changed since the actions were read. Nothing was written.", draft.version());
+                    "The table's columns have changed since the actions were read. Nothing was written.",
+                    draft.version());
         }
         long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
         return refusal.decide(draft, timeMillis, () -> {
@@ -99,7 +104,9 @@ final class WriteOutcome {
         }
         String used = "This Idempotency-Key was used for version " + earlier.version();
         // With a schemaId, the sender first reads the actions again, by the columns of that version.
-        if (sent == null || request.schemaId() != null || sent.surelyDiffersFrom(earlier.outcome().sent())) {
+        if (sent == null
+                || request.schemaId() != null
+                || sent.surelyDiffersFrom(earlier.outcome().sent())) {
             throw LedgerlineException.badRequest(
                     used + ", with other actions. Nothing was written. Give each commit a key of its own.");
         }

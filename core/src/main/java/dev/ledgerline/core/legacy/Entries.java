@@ -93,7 +93,8 @@ final class Entries {
     }
 
     static Entry.MergeOpened merge(Stored.MergeOpened old) {
-        return new Entry.MergeOpened(old.id(), old.readVersion(), old.tasks(), old.forWorkers(), old.timeMillis(), null);
+        return new Entry.MergeOpened(
+                old.id(), old.readVersion(), old.tasks(), old.forWorkers(), old.timeMillis(), null);
     }
 
     static Map<String, Entry.Epoch> epochs(Map<String, Long> old) {

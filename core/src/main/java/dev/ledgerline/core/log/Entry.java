@@ -124,7 +124,7 @@ public sealed interface Entry {
             @Tag("j") @Nullable List<String> mergeKey,
             @Tag("w") @Nullable CommitKind kind,
             @Tag("f") @Nullable Effect effect,
-@Tag("s") @Nullable Sent sent)
+            @Tag("s") @Nullable Sent sent)
             implements Entry {
         /** One with only what format 2 kept. */
         public Commit(
@@ -154,7 +154,12 @@ public sealed interface Entry {
                     definition,
                     merge,
                     epoch,
-                    restoredEpochs, null, null, null, null, null);
+                    restoredEpochs,
+                    null,
+                    null,
+                    null,
+                    null,
+                    null);
         }
 
         /** One that takes rows away and has no file to put them in has deleted them, whatever its actions say. */
@@ -215,14 +220,24 @@ public sealed interface Entry {
      *
      * @param fingerprint what the writer says of that epoch's content, if anything
      * @param mark if the writer is one of Iceberg's
+     * @param writer the name of its token, which is empty for an unnamed one that may only append; absent before format 4
      */
     record Epoch(
             @Tag("a") String app,
             @Tag("n") long number,
             @Tag("f") @Nullable String fingerprint,
-            @Tag("m") @Nullable StreamMark mark) {
+            @Tag("m") @Nullable StreamMark mark,
+            @Tag("w") @Nullable String writer) {
         public Epoch(String app, long number, @Nullable String fingerprint) {
-            this(app, number, fingerprint, null);
+            this(app, number, fingerprint, null, null);
+        }
+
+        public Epoch(String app, long number, @Nullable String fingerprint, StreamMark mark) {
+            this(app, number, fingerprint, mark, null);
+        }
+
+        public Epoch by(@Nullable String token) {
+            return new Epoch(app, number, fingerprint, mark, token);
         }
     }
 
@@ -233,7 +248,9 @@ public sealed interface Entry {
     @Tag("skip")
     record EpochSkipped(
             @Tag("k") String key,
-            @Tag("d") long digest, @Tag("t") long timeMillis, @Tag("s") @Nullable Sent sent) implements Entry {}
+            @Tag("d") long digest,
+            @Tag("t") long timeMillis,
+            @Tag("s") @Nullable Sent sent) implements Entry {}
 
     /**
      * A write was refused for a reason that may pass, and every copy of it gets the same answer.
@@ -245,7 +262,9 @@ public sealed interface Entry {
     record Refused(
             @Tag("k") String key,
             @Tag("c") Outcome.Cause cause,
-            @Tag("r") @Nullable String reason, @Tag("t") long timeMillis, @Tag("u") boolean isUndated)
+            @Tag("r") @Nullable String reason,
+            @Tag("t") long timeMillis,
+            @Tag("u") boolean isUndated)
             implements Entry {}
 
     /** The same for a create or a drop of format 2, which is remembered beyond the table's end. */
@@ -268,7 +287,8 @@ public sealed interface Entry {
             @Tag("v") long readVersion,
             @Tag("n") int tasks,
             @Tag("w") boolean forWorkers,
-            @Tag("t") @Nullable Long timeMillis, @Tag("k") @Nullable String key)
+            @Tag("t") @Nullable Long timeMillis,
+            @Tag("k") @Nullable String key)
             implements Entry {
         /** The hash of the opening's idempotency key and request, from which the id was made. */
         public static String keyOf(RunId id) {

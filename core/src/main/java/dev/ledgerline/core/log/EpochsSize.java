@@ -8,6 +8,7 @@ public final class EpochsSize {
     private static final int NODE_BYTES = 160;
 
     private static final int FINGERPRINT_BYTES = 112;
+    private static final int WRITER_BYTES = 112;
     private static final int MARK_BYTES = 512;
 
     private EpochsSize() {}
@@ -27,6 +28,7 @@ public final class EpochsSize {
         long bytes = 0;
         for (Entry.Epoch epoch : epochs.values()) {
             bytes += NODE_BYTES + 4L * epoch.app().length() + (epoch.fingerprint() == null ? 0 : FINGERPRINT_BYTES);
+            bytes += epoch.writer() == null ? 0 : WRITER_BYTES;
             bytes += epoch.mark() == null ? 0 : MARK_BYTES + epoch.mark().length();
         }
         return bytes;

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.log;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.core.run.BlockReader;
@@ -14,6 +13,7 @@ import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receipts as the rows of a run. The path is the key, the size the version, and the modification time the outcome's
@@ -39,7 +39,7 @@ public final class KeyRows {
         } else if (outcome instanceof Outcome.Refused refused) {
             int row = add(receipt, REFUSED, refused.cause().code().status(), rows);
             set(rows, StreamId.UNDATED, row, refused.isUndated() ? 1L : null);
-if (refused.reason() != null) {
+            if (refused.reason() != null) {
                 rows.bytes(StreamId.REASONS).set(row, refused.reason().getBytes(UTF_8));
             }
         } else {
@@ -91,7 +91,8 @@ if (refused.reason() != null) {
                 BytesVector reason = value(run, row, StreamId.REASONS, new BytesVector());
                 yield new Outcome.Refused(
                         Objects.requireNonNull(Outcome.Cause.withStatus(number)),
-                        reason.isPresent(0) ? new String(reason.get(0), UTF_8) : null, isUndated(run, row));
+                        reason.isPresent(0) ? new String(reason.get(0), UTF_8) : null,
+                        isUndated(run, row));
             }
             default -> throw new CorruptException(run.ref().id().objectName("*"), "a key has an unknown outcome");
         };
@@ -101,7 +102,11 @@ if (refused.reason() != null) {
         Long schemaId = number(run, row, StreamId.SENT_SCHEMAS);
         return schemaId == null
                 ? null
-                : new Sent(number(run, row, StreamId.SENT_TEXTS), number(run, row, StreamId.SENT_PATHS), schemaId.intValue(), isUndated(run, row));
+                : new Sent(
+                        number(run, row, StreamId.SENT_TEXTS),
+                        number(run, row, StreamId.SENT_PATHS),
+                        schemaId.intValue(),
+                        isUndated(run, row));
     }
 
     private static boolean isUndated(Run run, int row) {

@@ -1,19 +1,20 @@
 package dev.ledgerline.core.log;
 
-import dev.ledgerline.core.run.LongVector;
-import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.action.RowSteps;
-import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.run.LongVector;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The runs of keys that never expire. Nothing tells a late copy of an {@linkplain Sent#isUndated undated} write from a
  * new one, so its receipt moves here when its time is up. A commit's goes under its key and its text together, which
@@ -52,7 +53,9 @@ public final class LastingKeys {
             }
             writer.append(kept);
             RunRef ref = storage.readBack(writer.finish(), Cores.Priority.BULK);
-            return ref == null ? null : new DatedRun(ref, ref.rows(), NEVER, expired.newestVersion(), expired.newestSlot());
+            return ref == null
+                    ? null
+                    : new DatedRun(ref, ref.rows(), NEVER, expired.newestVersion(), expired.newestSlot());
         }
     }
 

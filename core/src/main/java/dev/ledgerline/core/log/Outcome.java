@@ -16,11 +16,13 @@ public sealed interface Outcome {
 
     /** It made a version. The digest is of its actions. */
     @Tag("c")
-    record Committed(@Tag("d") long digest, @Tag("s") @Nullable Sent sent) implements Outcome {}
+    record Committed(
+            @Tag("d") long digest, @Tag("s") @Nullable Sent sent) implements Outcome {}
 
     /** It was left out, since the table had its epoch. */
     @Tag("s")
-    record Skipped(@Tag("d") long digest, @Tag("s") @Nullable Sent sent) implements Outcome {}
+    record Skipped(
+            @Tag("d") long digest, @Tag("s") @Nullable Sent sent) implements Outcome {}
 
     /** It opened the merge whose id has this slot. */
     @Tag("o")
@@ -29,7 +31,9 @@ public sealed interface Outcome {
     /** The reason is what its sender was told, which format 2 did not keep. */
     @Tag("r")
     record Refused(
-            @Tag("c") Cause cause, @Tag("r") @Nullable String reason, @Tag("u") boolean isUndated) implements Outcome {}
+            @Tag("c") Cause cause,
+            @Tag("r") @Nullable String reason,
+            @Tag("u") boolean isUndated) implements Outcome {}
 
     /**
      * All that formats 1 and 2 kept, whose meaning depends on what the key is for: a commit's digest, with every bit

@@ -3,6 +3,7 @@ package dev.ledgerline.core.log;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.core.envelope.Tag;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A keyed write as it was sent. The digest of its parsed actions depends on the columns that they were read by, and this
  * does not.
@@ -16,7 +17,9 @@ public record Sent(
         @Tag("t") @Nullable Long text,
         @Tag("p") @Nullable Long paths,
         @Tag("s") int schemaId,
-        @Tag("u") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isUndated) {
+
+        @Tag("u") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean isUndated) {
 
     /** For a request that means the same whatever the columns are. */
     public static final int ANY_SCHEMA = -1;

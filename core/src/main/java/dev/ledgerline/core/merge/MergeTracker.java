@@ -1,6 +1,5 @@
 package dev.ledgerline.core.merge;
 
-import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -23,6 +22,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
@@ -88,8 +88,8 @@ public final class MergeTracker {
     }
 
     public static LedgerlineException notOpen(Object id) {
-        return LedgerlineException.notFound(
-                "There is no open merge " + id + ". It may have been abandoned, have expired, or have been committed longer ago than keys are kept.");
+        return LedgerlineException.notFound("There is no open merge " + id
+                + ". It may have been abandoned, have expired, or have been committed longer ago than keys are kept.");
     }
 
     /** Returns the merge that the key has opened, now or before. */
@@ -105,7 +105,7 @@ public final class MergeTracker {
                 return List.of();
             }
             search.requireUnusedIn(draft);
-table.sequencer().requireKeysKeptSince(checkedSlot);
+            table.sequencer().requireKeysKeptSince(checkedSlot);
             TableLog.requireFresh(draft, merge.id().bornSlot());
             if (merge.readVersion() < draft.oldestVersion()) {
                 throw Versions.expired("Version " + merge.readVersion(), draft);
@@ -320,7 +320,9 @@ table.sequencer().requireKeysKeptSince(checkedSlot);
                         throw refusal;
                     }
                     CommitRequest early = CommitRequest.ofMerge(state.id(), Change.EMPTY, stated, merge.id());
-                    return committer.commit(early.objecting(refusal), null, null).version();
+                    return committer
+                            .commit(early.objecting(refusal), null, null)
+                            .version();
                 }
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = stated.withReadVersion(merge.readVersion())

@@ -1,13 +1,10 @@
 package dev.ledgerline.core.replay;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.KeyRows;
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.RecordKind;
@@ -24,6 +21,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.snapshot.Swap;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.state.Transitions;
+import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +35,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * New stored runs, and the entries that put them in the place of others. The entries hold for the state that the work
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class Relayout {
     private static final Logger LOG = LoggerFactory.getLogger(Relayout.class);
 
-private final long bornSlot;
+    private final long bornSlot;
     private final @Nullable Rewrite files;
     private final List<Entry> records;
 

@@ -16,7 +16,7 @@ public final class TablePin {
     private final AtomicReference<@Nullable Position> reached = new AtomicReference<>();
     private volatile @Nullable Long sentNanos;
     private volatile @Nullable Position stated;
-private volatile boolean isUndated;
+    private volatile boolean isUndated;
 
     public TablePin(String name, @Nullable String id) {
         this.name = name;

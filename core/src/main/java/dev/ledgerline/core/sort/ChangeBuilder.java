@@ -135,7 +135,8 @@ public final class ChangeBuilder implements AutoCloseable {
         return sorter.pathDigest();
     }
 
-    @Override public void close() {
+    @Override
+    public void close() {
         usable = false;
         sorter.close();
     }

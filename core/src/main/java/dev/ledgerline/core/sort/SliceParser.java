@@ -33,7 +33,7 @@ final class SliceParser {
     private int mostTextBytes;
 
     private long digest;
-private long pathDigest;
+    private long pathDigest;
     private @Nullable LedgerlineException refusal;
 
     SliceParser(ActionSchema schema, int sliceBytes) {
@@ -118,8 +118,8 @@ private long pathDigest;
             }
             digest = ActionDigest.ofAdds(adds().batch())
                     + ActionDigest.ofRemoves(removes().batch());
-        pathDigest = ActionDigest.ofPaths(adds().batch(), removes().batch());
-} catch (LedgerlineException e) {
+            pathDigest = ActionDigest.ofPaths(adds().batch(), removes().batch());
+        } catch (LedgerlineException e) {
             refusal = e;
         }
     }
@@ -143,10 +143,10 @@ private long pathDigest;
     }
 
     long pathDigest() {
-return pathDigest;
-}
+        return pathDigest;
+    }
 
-boolean changesData() {
+    boolean changesData() {
         return changesData(adds().batch()) || changesData(removes().batch());
     }
 

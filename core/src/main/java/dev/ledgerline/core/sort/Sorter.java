@@ -36,7 +36,7 @@ final class Sorter implements AutoCloseable {
     private long roundNeedsBytes;
     private long nextLine = 1;
     private long digest;
-private long pathDigest;
+    private long pathDigest;
     private boolean dataChange;
 
     Sorter(ActionSchema schema, Resources resources) {
@@ -171,10 +171,10 @@ private long pathDigest;
     }
 
     long pathDigest() {
-return pathDigest;
-}
+        return pathDigest;
+    }
 
-private void take(SliceParser lane) {
+    private void take(SliceParser lane) {
         lane.check();
         if (!memory.tryHold(bytesWith(lane))) {
             spill();
@@ -182,7 +182,7 @@ private void take(SliceParser lane) {
         takeAdds(lane.adds());
         removes.append(lane.removes());
         digest += lane.digest();
-pathDigest += lane.pathDigest();
+        pathDigest += lane.pathDigest();
         dataChange |= lane.changesData();
     }
 

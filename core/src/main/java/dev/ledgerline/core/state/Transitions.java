@@ -133,10 +133,14 @@ public final class Transitions {
             Identity identity = state.requireIdentity().after(dropped);
             return emptied(state, dropped.key(), state.version(), state.timeMillis(), identity, upkeep);
         } else if (entry instanceof Entry.EpochSkipped skipped) {
-            return remember(state, skipped.key(), new Outcome.Skipped(skipped.digest(), skipped.sent()), skipped.timeMillis());
+            return remember(
+                    state, skipped.key(), new Outcome.Skipped(skipped.digest(), skipped.sent()), skipped.timeMillis());
         } else if (entry instanceof Entry.Refused refused) {
             return remember(
-                    state, refused.key(), new Outcome.Refused(refused.cause(), refused.reason(), refused.isUndated()), refused.timeMillis());
+                    state,
+                    refused.key(),
+                    new Outcome.Refused(refused.cause(), refused.reason(), refused.isUndated()),
+                    refused.timeMillis());
         } else if (entry instanceof Entry.NameRefused refused) {
             return state.withIdentity(state.requireIdentity().after(refused));
         } else if (entry instanceof Entry.FeaturesRequired required) {
@@ -242,7 +246,11 @@ public final class Transitions {
                 .map(ref -> new DatedRun(ref, ref.rows(), commit.timeMillis(), commit.version(), 0))
                 .toList();
         Receipt receipt = new Receipt(
-                commit.key(), new Outcome.Committed(change.digest(), commit.sent()), commit.version(), commit.timeMillis(), slot);
+                commit.key(),
+                new Outcome.Committed(change.digest(), commit.sent()),
+                commit.version(),
+                commit.timeMillis(),
+                slot);
         return new Layout(
                 files.apply(killed, change.adds()),
                 plus(layout.removals(), removed),

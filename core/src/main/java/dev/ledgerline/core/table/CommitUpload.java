@@ -1,22 +1,23 @@
 package dev.ledgerline.core.table;
 
-import java.util.Objects;
-import dev.ledgerline.core.action.ActionSchema;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.state.TableState;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import dev.ledgerline.core.log.Sent;
-import dev.ledgerline.api.CommitOptions;
+
 /**
  * A commit whose JSON Lines are arriving. If they cannot be read by the columns that the table has now, it may still be a
  * repeat, so it then goes on for the sake of their checksum. One thread at a time may use it.
  */
 public final class CommitUpload implements AutoCloseable {
     private final TableResolver resolver;
-private final Commits commits;
+    private final Commits commits;
     private final Repeats repeats;
     private final CommitOptions options;
     private final TextChecksum text = new TextChecksum();
@@ -31,7 +32,7 @@ private final Commits commits;
 
     CommitUpload(TableResolver resolver, Commits commits, Repeats repeats, TableState head, CommitOptions options) {
         this.resolver = resolver;
-this.commits = commits;
+        this.commits = commits;
         this.repeats = repeats;
         this.options = options;
         try {
@@ -49,7 +50,8 @@ this.commits = commits;
         if (refusal != null && !mayBeRepeat) {
             if (!repeats.mayBeRepeat(options)) {
                 // This returns only if its epoch has landed this moment.
-                skipped = resolver.serving(on -> on.commits().object(Objects.requireNonNull(refusal), options, commits.sent(null, null, schemaId)));
+                skipped = resolver.serving(on -> on.commits()
+                        .object(Objects.requireNonNull(refusal), options, commits.sent(null, null, schemaId)));
             }
             mayBeRepeat = true;
         }
@@ -60,7 +62,9 @@ this.commits = commits;
         read(lines, length, true);
         Sent sent = commits.sent(text.value(), paths, schemaId);
         if (refusal != null) {
-            return skipped != null ? skipped : resolver.serving(on -> on.commits().object(Objects.requireNonNull(refusal), options, sent));
+            return skipped != null
+                    ? skipped
+                    : resolver.serving(on -> on.commits().object(Objects.requireNonNull(refusal), options, sent));
         }
         return resolver.serving(on -> on.commits().commit(Objects.requireNonNull(change), options, sent));
     }

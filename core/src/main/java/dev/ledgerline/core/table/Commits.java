@@ -1,17 +1,13 @@
 package dev.ledgerline.core.table;
 
-import java.util.function.LongSupplier;
-import java.util.Arrays;
 import dev.ledgerline.api.At;
-import dev.ledgerline.core.catalog.TableEndedException;
-import org.jspecify.annotations.Nullable;
-import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.AgeCheck;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
@@ -20,7 +16,7 @@ import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.commit.StockAppend;
 import dev.ledgerline.core.log.Outcome;
-import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.prefetch.IndexAhead;
 import dev.ledgerline.core.runtime.Pending;
@@ -30,9 +26,12 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Puts together the requests that make a version, and sends them to the sequencer. Thread-safe. */
 final class Commits {
@@ -40,8 +39,7 @@ final class Commits {
     private static final int SHORT_BODY_BYTES = 128 << 10;
 
     /** These mean that nothing was written, and may come from an old definition. */
-    private static final Set<ErrorCode> REFUSALS =
-            Set.of(ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
+    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
 
     private final TableLog table;
     private final TablePin pin;
@@ -74,8 +72,8 @@ final class Commits {
     }
 
     ChangeBuilder newChange(TableState head) {
-return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
-}
+        return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
+    }
 
     ChangeBuilder newChange(TableState state, ActionSchema schema) {
         return new ChangeBuilder(schema, storage.runs(), state.slot(), storage.resources());
@@ -89,7 +87,8 @@ return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
             change = Handles.accept(storage, checked, handle);
         } catch (LedgerlineException e) {
             requireObjection(e, options);
-            CommitRequest request = CommitRequest.of(checked.id(), Change.fromBytes(handle), options, storage.platform());
+            CommitRequest request =
+                    CommitRequest.of(checked.id(), Change.fromBytes(handle), options, storage.platform());
             return resultOf(byDigest(request).objecting(e));
         }
         // Runs know columns by their keys, which mean the same in every schema.
@@ -102,7 +101,11 @@ return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
 
     CommitResult commit(Change change, CommitOptions options, Sent sent) {
         TableState state = pinnedState();
-        return send(state, CommitRequest.of(state.id(), change, options, storage.platform()).sentAs(sent)).finish();
+        return send(
+                        state,
+                        CommitRequest.of(state.id(), change, options, storage.platform())
+                                .sentAs(sent))
+                .finish();
     }
 
     /** Throws {@code failure}, unless it refuses a request that may have other copies. Then the sequencer must decide. */
@@ -194,7 +197,8 @@ return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
                 })
                 .recovering(LedgerlineException.class, e -> {
                     boolean mayReadOtherwise = e.code() == ErrorCode.BAD_REQUEST
-                            || (REFUSALS.contains(e.code()) && !Objects.equals(table.current().identity(), known.identity()));
+                            || (REFUSALS.contains(e.code())
+                                    && !Objects.equals(table.current().identity(), known.identity()));
                     if (!mayReadOtherwise) {
                         throw e;
                     }
@@ -209,7 +213,10 @@ return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
                 builder.feed(lines, 0, length);
                 return CommitRequest.of(known.id(), builder.finish(), options, storage.platform())
                         .readBySchema(schema.schemaId())
-                        .sentAs(sent(new TextChecksum().update(lines, length).value(), builder.pathDigest(), schema.schemaId()));
+                        .sentAs(sent(
+                                new TextChecksum().update(lines, length).value(),
+                                builder.pathDigest(),
+                                schema.schemaId()));
             }
         };
         return length <= SHORT_BODY_BYTES ? storage.resources().cores().inTurn(parse) : parse.get();
@@ -228,7 +235,7 @@ return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
         IndexAhead.ahead(storage, planner, state, change.adds());
         return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), ageCheck(commit), pin)
                 .map(answer -> new CommitResult(answer.number(), answer.skipped()));
-}
+    }
 
     long adopt(Change change, CommitOptions options) {
         CommitRequest request = CommitRequest.of(table.current().id(), change, options, storage.platform());
@@ -259,9 +266,11 @@ return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
         try {
             version = versionThen.getAsLong();
         } catch (LedgerlineException e) {
-            return object(requireObjection(e, options), options, sent(text, null, Sent.ANY_SCHEMA)).version();
+            return object(requireObjection(e, options), options, sent(text, null, Sent.ANY_SCHEMA))
+                    .version();
         }
-        CommitRequest request = CommitRequest.of(pinnedState().id(), Change.EMPTY, options, storage.platform()).restoring(version);
+        CommitRequest request = CommitRequest.of(pinnedState().id(), Change.EMPTY, options, storage.platform())
+                .restoring(version);
         return resultOf(request.sentAs(sent(text, text, Sent.ANY_SCHEMA))).version();
     }
 
@@ -270,7 +279,8 @@ return newChange(head, ActionSchema.of(head.definition()).forUnstatedVersion());
     }
 
     private CommitResult resultOf(CommitRequest request) {
-        Request.Answer answer = router.begin(new Request.Commit(request), ageCheck(request), pin).finish();
+        Request.Answer answer = router.begin(new Request.Commit(request), ageCheck(request), pin)
+                .finish();
         return new CommitResult(answer.number(), answer.skipped());
     }
 

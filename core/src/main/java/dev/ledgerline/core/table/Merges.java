@@ -1,8 +1,7 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
@@ -15,6 +14,7 @@ import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
+import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.ReadCheck;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
@@ -52,10 +52,10 @@ public final class Merges {
     private final Planner planner;
     private final Router router;
     private final Recovery recovery;
-private final MisplacedFiles misplaced;
+    private final MisplacedFiles misplaced;
 
     Merges(TableLog table, Planner planner, Router router, Recovery recovery, MisplacedFiles misplaced) {
-this.misplaced = misplaced;
+        this.misplaced = misplaced;
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
@@ -72,7 +72,8 @@ this.misplaced = misplaced;
         requireValid(request);
         String identity = key != null ? key : storage.newId(0).toString();
         // An attempt that was held up can find that the plan of another has been cleaned up. It then looks again.
-        return recovery.around(() -> openOnce(request, identity, key == null ? null : KeySearch.hash("opening:" + key)));
+        return recovery.around(
+                () -> openOnce(request, identity, key == null ? null : KeySearch.hash("opening:" + key)));
     }
 
     private MergeInfo openOnce(MergeRequest request, String key, @Nullable String keyAlone) {
@@ -106,12 +107,14 @@ this.misplaced = misplaced;
         }
     }
 
-    private MergeInfo openAt(TableState state, MergeRequest request, String key, @Nullable String keyAlone, RunId attempt) {
+    private MergeInfo openAt(
+            TableState state, MergeRequest request, String key, @Nullable String keyAlone, RunId attempt) {
         Planned planned = plan(state, request);
         RunId id = new RunId(planned.oldestSlot(), attempt.high(), attempt.low());
         MergePlan plan = new MergeObjects(storage, id).writePlan(planned.plan());
         int tasks = plan.tasks().size();
-        Entry.MergeOpened entry = new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null, keyAlone);
+        Entry.MergeOpened entry =
+                new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null, keyAlone);
         RunId opened = Objects.requireNonNull(
                 router.begin(new Request.OpenMerge(state.id(), entry), RequestAge.checkFor(table, key), table.pin())
                         .finish()
@@ -256,7 +259,7 @@ this.misplaced = misplaced;
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
         misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
-IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
+        IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
         TaskResult found = new Results(table).lookUp(result);
         return () -> new MergeObjects(storage, merge).writeResult(task, found);
     }
@@ -278,7 +281,9 @@ IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
                 : new Results(table).gatherForSequencer(open);
         try {
             // An open merge has not been committed, however old the request is.
-            return router.begin(new Request.CommitMerge(merge, stated, gathered), AgeCheck.NONE, table.pin()).finish().number();
+            return router.begin(new Request.CommitMerge(merge, stated, gathered), AgeCheck.NONE, table.pin())
+                    .finish()
+                    .number();
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.NOT_FOUND) {
                 RequestAge.requireRemembered(table, merge);

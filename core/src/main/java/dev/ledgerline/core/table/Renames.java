@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import java.util.Optional;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -8,6 +7,7 @@ import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.state.TableState;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ record Renames(NameChanges names, Catalog catalog, TableFinder finder) {
             return names.publish(source, departure, null, Long.MAX_VALUE).equals(departure) ? state.id() : null;
         });
         // Whoever looks at the new name publishes its record.
-        LedgerlineException.afterWriting("The table was renamed to " + to, () -> Optional.ofNullable(catalog.newest(to)));
+        LedgerlineException.afterWriting(
+                "The table was renamed to " + to, () -> Optional.ofNullable(catalog.newest(to)));
         return id;
     }
 

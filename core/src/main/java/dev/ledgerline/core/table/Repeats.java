@@ -1,24 +1,19 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.log.LastingKeys;
-import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.action.ActionDigest;
 import dev.ledgerline.core.action.ActionSchema;
-import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.ReadCheck;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Receipt;
-import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import java.util.Objects;
 import java.util.Optional;
@@ -83,7 +78,8 @@ final class Repeats {
         return (last != null && epoch != null && epoch <= last.number())
                 || find(head, options) != null
                 // These are found only by the whole text.
-                || (Objects.requireNonNull(table.pin()).isUndated() && head.layout().keys().stream().anyMatch(LastingKeys::include));
+                || (Objects.requireNonNull(table.pin()).isUndated()
+                        && head.layout().keys().stream().anyMatch(LastingKeys::include));
     }
 
     /** Whether the table still has the key of every write that was sent after {@code version} was made. */

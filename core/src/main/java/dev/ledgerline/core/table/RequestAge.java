@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.run.RunId;
 import static dev.ledgerline.core.log.Receipts.ALWAYS_YOUNG;
 
 import dev.ledgerline.api.ErrorCode;
@@ -8,6 +7,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.api.PositionException;
 import dev.ledgerline.core.cluster.AgeCheck;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.state.TableState;
@@ -47,11 +47,13 @@ final class RequestAge {
     static void requireRemembered(TableLog table, RunId merge) {
         TableState state = table.current();
         Position stated = Objects.requireNonNull(table.pin()).stated();
-        boolean isSameLog = stated == null || stated.incarnation().equals(table.positions().incarnation());
+        boolean isSameLog =
+                stated == null || stated.incarnation().equals(table.positions().incarnation());
         if (!isSameLog || state.layout().forgottenSlot() > merge.bornSlot()) {
             throw new PositionException(
                     PositionException.Reason.STALE,
-                    "Merge " + merge + " has ended, and the table has forgotten keys, or been replaced, since it was opened."
+                    "Merge " + merge
+                            + " has ended, and the table has forgotten keys, or been replaced, since it was opened."
                             + " So it may have been committed. Look at the table before you delete its files.");
         }
     }

@@ -295,7 +295,14 @@ public final class Table {
 
     /** The same for the version that a number, a time or a tag stands for. */
     public long restore(At at, CommitOptions options) {
-        return resolver.serving(on -> on.commits().restore(at, () -> on.shared().recovery().around(() -> TableResolver.versionAt(on.table(), on.table().current(), at)), options));
+        return resolver.serving(on -> on.commits()
+                .restore(
+                        at,
+                        () -> on.shared()
+                                .recovery()
+                                .around(() -> TableResolver.versionAt(
+                                        on.table(), on.table().current(), at)),
+                        options));
     }
 
     /**

@@ -19,13 +19,21 @@ import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.run.DeletedRows;
+import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import java.io.ByteArrayInputStream;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
@@ -126,6 +134,32 @@ class CommitEffectTest {
         assertThat(last().effect()).isEqualTo(new CommitEffect(0, 2, 0));
         assertThat(planned("id = 500")).isEmpty();
         assertThat(planned("id = 900")).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anOvertakenCommitOfManyVectorsIsJoinedOutsideTheSequencersTurn() {
+        Random random = new Random(1);
+        List<String> paths = Stream.generate(() -> new BigInteger(800, random).toString(36))
+                .limit(4000)
+                .toList();
+        commit(PLAIN, paths.stream().map(path -> add(path)).toArray(String[]::new));
+        commit(byRow(1), add(paths.get(0), 1));
+        Change large;
+        try (ChangeBuilder builder = node.table().newChange()) {
+            builder.readJsonLines(new ByteArrayInputStream(
+                    lines(paths.stream().map(path -> add(path, 5)).toArray(String[]::new))));
+            large = builder.finish();
+        }
+        Predicate<StoreStep> storesJoinedRun =
+                Kind.CREATE.of("runs/").and(step -> step.name().endsWith(".0"));
+        node.pauseAt(storesJoinedRun, () -> {
+            commit(byRow(1), add(paths.get(0), 2));
+            node.pauseAt(storesJoinedRun, () -> commit(PLAIN, add("appended")));
+        });
+
+        assertThat(node.table().commit(large, byRow(1))).isEqualTo(5);
+        assertThat(last().effect()).isEqualTo(new CommitEffect(0, paths.size(), 0));
     }
 
     @Test

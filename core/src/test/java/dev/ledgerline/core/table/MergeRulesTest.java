@@ -58,8 +58,8 @@ class MergeRulesTest {
         assertThat(merges().open(request, "key")).isEqualTo(first);
         assertThat(merges().list()).hasSize(1);
         merges().open(request, "another key");
-        merges().open(MergeRequest.of("id = 2000000", 1), "key");
-        assertThat(merges().list()).hasSize(3);
+        assertRefused(ErrorCode.BAD_REQUEST, () -> merges().open(MergeRequest.of("id = 2000000", 1), "key"));
+        assertThat(merges().list()).hasSize(2);
     }
 
     private String readyToCommit(MergeRequest request) {

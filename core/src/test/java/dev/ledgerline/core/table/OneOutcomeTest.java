@@ -1,9 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.schema.ColumnChanges;
-import dev.ledgerline.api.Json;
-import java.util.function.Consumer;
-import dev.ledgerline.api.Position;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.Position;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
@@ -22,7 +22,6 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sort.Change;
-import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,7 +120,9 @@ class OneOutcomeTest {
         expireVersions();
 
         for (Consumer<Table> write : writes) {
-            assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> write.accept(follower.table().forRequestAfter(sentAt)));
+            assertRefused(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    () -> write.accept(follower.table().forRequestAfter(sentAt)));
         }
     }
 
@@ -157,13 +159,16 @@ class OneOutcomeTest {
 
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge));
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, KEYED));
-        assertThat(merges.commit(merge, CommitOptions.NONE.withIdempotencyKey("anew"))).isEqualTo(5);
+        assertThat(merges.commit(merge, CommitOptions.NONE.withIdempotencyKey("anew")))
+                .isEqualTo(5);
     }
 
     @Test
     void aRefusalLastsThoughItsTokenGetsAnotherRole() {
         CommitOptions fourth = KEYED.withVersion(4);
-        assertRefused(ErrorCode.CONFLICT, () -> follower.send(Edit.add("a", 1), fourth.withSender(new Sender("job", true, false))));
+        assertRefused(
+                ErrorCode.CONFLICT,
+                () -> follower.send(Edit.add("a", 1), fourth.withSender(new Sender("job", true, false))));
         sequencer.append(1);
 
         assertRefused(ErrorCode.CONFLICT, () -> follower.send(Edit.add("a", 1), fourth));
@@ -176,10 +181,26 @@ class OneOutcomeTest {
         String merge = follower.table().merges().open(MERGE).id();
 
         assertRefused(ErrorCode.BAD_REQUEST, () -> follower.send(Edit.add("file-1", 1), KEYED));
-        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.handIn(merge, 0, Edit.add("file-1", 1))).hasMessageContaining("an earlier table");
+        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.handIn(merge, 0, Edit.add("file-1", 1)))
+                .hasMessageContaining("an earlier table");
     }
 
-    @Test void aKeyOpensOneMerge() {
+    @Test
+    void noBatchIsSkippedForTheEpochOfAnotherToken() {
+        CommitOptions scanner = CommitOptions.NONE.withSender(new Sender("scanner", true, false));
+        CommitOptions backfill = CommitOptions.NONE.withSender(new Sender("backfill", true, false));
+        follower.send(Edit.add("a", 1), scanner.withEpoch("app", 1));
+        follower.send(Edit.add("b", 1), backfill.withEpoch("app", 100));
+        sequencer.table().checkpoint(false);
+
+        assertThat(follower.send(Edit.add("b", 1), backfill.withEpoch("app", 100)))
+                .isEqualTo(4);
+        assertRefused(ErrorCode.CONFLICT, () -> cluster.start().send(Edit.add("c", 1), scanner.withEpoch("app", 2)))
+                .hasMessageContaining("backfill");
+    }
+
+    @Test
+    void aKeyOpensOneMerge() {
         String merge = follower.table().merges().open(MERGE, "key").id();
         sequencer.table().checkpoint(false);
 
@@ -193,7 +214,10 @@ class OneOutcomeTest {
         follower.handIn(merge, 0, Edit.remove("file-1"));
         sequencer.append(1);
         sequencer.ledger.tend();
-        sequencer.table().alter(Json.readRequest("{\"properties\":{\"isolation\":\"serializable\"}}".getBytes(UTF_8), TableChange.class));
+        sequencer
+                .table()
+                .alter(Json.readRequest(
+                        "{\"properties\":{\"isolation\":\"serializable\"}}".getBytes(UTF_8), TableChange.class));
         CommitOptions read = CommitOptions.NONE.withReadVersion(2);
         Edit rewrite = new Edit(Map.of("rewritten", 1L), Set.of("file-2"));
 
@@ -577,10 +601,11 @@ class OneOutcomeTest {
     }
 
     private void addWeight() {
-addColumn("weight");
-}
+        addColumn("weight");
+    }
 
-private void addColumn(String name) { sequencer.table().alter(new TableChange(List.of(Field.of(name, DataType.Primitive.LONG)), null));
+    private void addColumn(String name) {
+        sequencer.table().alter(new TableChange(List.of(Field.of(name, DataType.Primitive.LONG)), null));
     }
 
     private static byte[] weighing(String path, String weight) {
@@ -596,8 +621,8 @@ private void addColumn(String name) { sequencer.table().alter(new TableChange(Li
             return node.table().commitLines(lines, lines.length, KEYED).version();
         }
         try (CommitUpload upload = node.table().newUpload(KEYED)) {
-upload.feed(lines, lines.length);
-return upload.commit(lines, 0).version();
-}
+            upload.feed(lines, lines.length);
+            return upload.commit(lines, 0).version();
+        }
     }
 }

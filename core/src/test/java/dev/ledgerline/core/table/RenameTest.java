@@ -1,9 +1,9 @@
 package dev.ledgerline.core.table;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static dev.ledgerline.core.table.TableFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -44,7 +44,8 @@ class RenameTest {
 
     @AfterEach
     void close() {
-        cluster.close(); }
+        cluster.close();
+    }
 
     @Test
     void aRenameThatTookEffectNeverSaysThatNothingWasWritten() {
@@ -59,7 +60,9 @@ class RenameTest {
                     break;
                 } else if (catchThrowable(() -> copy.start().version()) != null) {
                     renamed++;
-                    assertThat(((LedgerlineException) failure).code()).as("after %d steps: %s", healthySteps, failure).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+                    assertThat(((LedgerlineException) failure).code())
+                            .as("after %d steps: %s", healthySteps, failure)
+                            .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
                 }
             }
         }

@@ -4,7 +4,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.keyset.KeySetBuilder;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sort.Change;
-import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.Lane;
@@ -69,7 +68,9 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
             KeySetBuilder builder = exchange.own(tables.open(exchange).newKeySet(column));
             feed(
                     exchange,
-                    Slices.of(slice -> builder.feed(slice.bytes(), 0, slice.length()), () -> exchange.sendJson(201, builder.finish())));
+                    Slices.of(
+                            slice -> builder.feed(slice.bytes(), 0, slice.length()),
+                            () -> exchange.sendJson(201, builder.finish())));
         };
         collect(exchange, parse, inSlices(exchange, parse));
     }
@@ -111,7 +112,12 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
         }
     }
 
-    private void feed(Exchange exchange, Slices slices) { RequestBody body = exchange.body(); if (body.isComplete()) { slices.last.accept(body); } else { slices.each.accept(body);
+    private void feed(Exchange exchange, Slices slices) {
+        RequestBody body = exchange.body();
+        if (body.isComplete()) {
+            slices.last.accept(body);
+        } else {
+            slices.each.accept(body);
             cores.yieldToUrgent();
             body.clear();
             body.fill(

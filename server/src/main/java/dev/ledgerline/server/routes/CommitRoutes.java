@@ -1,19 +1,19 @@
 package dev.ledgerline.server.routes;
 
-import java.time.Instant;
-import dev.ledgerline.core.table.CommitUpload;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.table.CommitUpload;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Parameters;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,10 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private static final String OPTIONS =
             "?version&readVersion&where&isolation&operation&author&app&epoch&fingerprint&refuseRemoved&besideMerges&storedAfter&schemaVersion&byRow&mergeKey";
 
-    record RestoreRequest(@Nullable Long version, @Nullable Instant timestamp, @Nullable String tag) {}
+    record RestoreRequest(
+            @Nullable Long version,
+            @Nullable Instant timestamp,
+            @Nullable String tag) {}
 
     /** @param keptColumns those that the table has and the restored version lacked */
     record RestoreReply(
@@ -63,7 +66,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         CommitOptions options = optionsOf(exchange);
         exchange.runWithJson(lanes.heavy(), RestoreRequest.class, request -> {
             At at = new At(request.version(), request.timestamp(), request.tag());
-if (at.isNewest()) {
+            if (at.isNewest()) {
                 throw LedgerlineException.badRequest("Say which \"version\" to restore.");
             }
             Table table = tables.open(exchange);
@@ -75,8 +78,9 @@ if (at.isNewest()) {
     /** A repeat may come when those versions are gone. */
     private static List<String> columnsAdded(Table table, At from, long to) {
         try {
-            return LedgerlineException.afterWriting("The restore is version " + to,
-                    () -> table.describe(At.version(to)).definition().columnsNotIn(table.describe(from).definition()));
+            return LedgerlineException.afterWriting("The restore is version " + to, () -> table.describe(At.version(to))
+                    .definition()
+                    .columnsNotIn(table.describe(from).definition()));
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
                 throw e;

@@ -1,10 +1,10 @@
 package dev.ledgerline.server.routes;
 
-import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.merge.MergePlan;
+import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Merges;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
@@ -77,7 +77,8 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
 
     private void commit(Exchange exchange) {
         CommitOptions stated = CommitOptions.NONE
-                .withIdempotencyKey(CommitRoutes.keyOf(exchange)).withStoredAfter(Tables.storedAfter(exchange))
+                .withIdempotencyKey(CommitRoutes.keyOf(exchange))
+                .withStoredAfter(Tables.storedAfter(exchange))
                 .withByRow(exchange.query().flag("byRow"))
                 .withSender(ClientFeatures.sender(exchange));
         exchange.runIn(
