@@ -9,7 +9,7 @@ Fixed. Listed as admin/20 and J35.
 **Cause.** Epochs were kept by app alone.
 
 **Fix.** An epoch holds the name of the token that set it. A batch that would be skipped for another name's epoch gets `conflict`, which names that token.
-Tokens with one name, or with none, are one writer, so a token can be rotated.
+Tokens with one name, or with none, are one writer, so a token can be rotated. `append` asks the coordinator before it calls a batch skipped.
 
 **Test.** `OneOutcomeTest.noBatchIsSkippedForTheEpochOfAnotherToken`.
 

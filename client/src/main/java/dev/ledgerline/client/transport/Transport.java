@@ -47,11 +47,19 @@ public final class Transport implements AutoCloseable {
 
     /** For results that are complete once {@code reader} returns. */
     public <T> T send(Request request, Reader<T> reader) {
-        return open(request, reply -> {
-            try (reply) {
-                T result = reader.read(reply);
-                reply.body().transferTo(OutputStream.nullOutputStream());
-                return result;
+        return open(request, new Reader<>() {
+            @Override
+            public T read(Response reply) throws IOException {
+                try (reply) {
+                    T result = reader.read(reply);
+                    reply.body().transferTo(OutputStream.nullOutputStream());
+                    return result;
+                }
+            }
+
+            @Override
+            public Optional<Request> rest(Request broken) {
+                return reader.rest(broken);
             }
         });
     }

@@ -64,7 +64,7 @@ public sealed interface Request {
         return this;
     }
 
-    /** The same for a delivery that follows one which may have landed. */
+    /** The same for a delivery that may not be the only one to land. */
     default Request repeatedAt(long slot) {
         return checkedAt(slot);
     }

@@ -318,7 +318,8 @@ public final class Router {
                     && sequencer.format() >= Envelope.FORMAT_VERSION) {
                 // A follower may lag behind its client, so at first it leaves the position to the sequencer.
                 positions.require(repeats == 0 ? null : stated);
-                return forward(sequencer, checkedAt(state.slot()));
+                // The network may deliver any call twice.
+                return forward(sequencer, request.repeatedAt(state.slot()));
             }
             // Before any fence, which would take the place of a lost slot.
             positions.require(stated);

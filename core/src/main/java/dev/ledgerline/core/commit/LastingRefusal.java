@@ -29,7 +29,7 @@ final class LastingRefusal {
 
     private final String key;
     private final boolean isUndated;
-    /** Null without a client's key, since nobody can then repeat the request, and for one that could not be read. */
+    /** Null for a request that can have no other copy, and for one that could not be read. */
     private final @Nullable KeySearch search;
 
     /** That format hashed the token's role too, which can change between copies. */
@@ -40,7 +40,8 @@ final class LastingRefusal {
     LastingRefusal(Storage storage, CommitRequest request) {
         // A merge has a key of its own, and can stay open for longer than keys are kept.
         boolean isMerge = request.merge() != null;
-        boolean keyed = isMerge || (request.options().idempotencyKey() != null && request.objection() == null);
+        boolean mayHaveCopies = request.options().idempotencyKey() != null || request.checkedSlot() != null;
+        boolean keyed = isMerge || (mayHaveCopies && request.objection() == null);
         this.isUndated = isMerge || (request.sent() != null && request.sent().isUndated());
         this.key = keyed ? keyOf(request, "") : "";
         this.search = keyed ? new KeySearch(storage, key, isUndated ? key : null) : null;

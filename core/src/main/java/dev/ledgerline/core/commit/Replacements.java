@@ -63,6 +63,7 @@ final class Replacements {
             Entry.@Nullable Vectors vectors,
             long marked,
             long restated,
+            boolean keepsVectors,
             @Nullable String conflict) {}
 
     /** All that a verdict depends on. */
@@ -94,7 +95,10 @@ final class Replacements {
 
     /** Like {@link #judge}, but throws if the commit cannot follow {@code draft}. */
     Verdict require(TableState draft, @Nullable ReadCheck read) {
-        if (!runsWithVectors().isEmpty() && !draft.definition().writesDeletionVectors()) {
+        Verdict found = judge(draft, read);
+        if (!runsWithVectors().isEmpty()
+                && !found.keepsVectors
+                && !draft.definition().writesDeletionVectors()) {
             String reason =
                     "An add has a \"deletionVector\", and the table's deletion vectors are off. Nothing was written."
                             + " Rewrite the file without the deleted rows, or run 'alter --deletion-vectors'.";
@@ -102,7 +106,6 @@ final class Replacements {
                     ? LedgerlineException.conflict(reason, draft.version())
                     : LedgerlineException.badRequest(reason);
         }
-        Verdict found = judge(draft, read);
         if (found.conflict != null) {
             throw LedgerlineException.conflict(found.conflict + " Nothing was written.", draft.version());
         }
@@ -159,7 +162,7 @@ final class Replacements {
     }
 
     private Verdict unchanged(@Nullable String conflict) {
-        return new Verdict(request.change(), null, 0, 0, conflict);
+        return new Verdict(request.change(), null, 0, 0, false, conflict);
     }
 
     private Verdict compare(List<MaskedRun> asRead, List<MaskedRun> live, long slot) {
@@ -185,6 +188,7 @@ final class Replacements {
                             : new Entry.Vectors(comparison.withVectors, comparison.onlyDeletes()),
                     comparison.marked,
                     comparison.restated,
+                    comparison.keptVectors == comparison.withVectors,
                     null);
         }
     }
@@ -209,6 +213,7 @@ final class Replacements {
         private final Map<RunRef, RoaringBitmap> marking = new LinkedHashMap<>();
         private final Map<RunRef, RoaringBitmap> beforeMarking = new LinkedHashMap<>();
         private long withVectors;
+        private long keptVectors;
         private long marked;
         private long restated;
 
@@ -289,6 +294,7 @@ final class Replacements {
                         .add(live.row);
             } else {
                 restated++;
+                keptVectors += RowBatch.hasVector(add.flags) ? 1 : 0;
             }
         }
 

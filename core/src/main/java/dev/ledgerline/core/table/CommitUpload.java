@@ -3,7 +3,6 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -36,9 +35,9 @@ public final class CommitUpload implements AutoCloseable {
         this.repeats = repeats;
         this.options = options;
         try {
-            ActionSchema schema = repeats.schemaFor(head, options);
-            schemaId = schema.schemaId();
-            builder = commits.newChange(head, schema);
+            Repeats.Reading reading = repeats.readingFor(head, options);
+            schemaId = reading.schemaId();
+            builder = commits.newChange(head, reading.schema());
         } catch (LedgerlineException e) {
             refusal = Commits.requireObjection(e, options);
         }

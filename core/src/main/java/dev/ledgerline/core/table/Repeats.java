@@ -12,6 +12,7 @@ import dev.ledgerline.core.commit.ReadCheck;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -44,8 +45,11 @@ final class Repeats {
                         .findIn(state.layout()));
     }
 
+    /** @param schemaId as in {@link Sent} */
+    record Reading(ActionSchema schema, int schemaId) {}
+
     /** How actions are to be read: by the columns that they state, or those of the first copy's version, or the newest. */
-    ActionSchema schemaFor(TableState head, CommitOptions options) {
+    Reading readingFor(TableState head, CommitOptions options) {
         Receipt earlier = find(head, options);
         TableDefinition columns = null;
         if (statesOtherColumns(head, options)) {
@@ -58,8 +62,21 @@ final class Repeats {
             columns = definitionAt(head, earlier.version());
         }
         columns = Objects.requireNonNullElse(columns, head.definition());
-        return asStated(
-                earlier == null ? ActionSchema.of(columns) : ActionSchema.ofRepeat(columns), options.schemaVersion());
+        return new Reading(
+                asStated(
+                        earlier == null ? ActionSchema.of(columns) : ActionSchema.ofRepeat(columns),
+                        options.schemaVersion()),
+                earlier != null && earlier.outcome().sent() == null && hadOneSchema(head, earlier)
+                        ? Sent.ANY_SCHEMA
+                        : columns.schemaId());
+    }
+
+    /** For a receipt of an earlier format, which does not tell by which columns its commit was read. */
+    private boolean hadOneSchema(TableState head, Receipt earlier) {
+        TableDefinition oldest = head.hasChangedColumnsSince(0) || earlier.version() <= head.oldestVersion()
+                ? null
+                : definitionAt(head, head.oldestVersion());
+        return oldest != null && oldest.schemaId() == head.definition().schemaId();
     }
 
     static ActionSchema asStated(ActionSchema schema, @Nullable Long schemaVersion) {

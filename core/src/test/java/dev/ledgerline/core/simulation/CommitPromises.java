@@ -101,8 +101,9 @@ final class CommitPromises {
             write.conflicted = true;
             Matcher repeated = REPEATED.matcher(refusal.detail());
             if (repeated.find()) {
-                assertThat(write.keyed).as("%s has a key", write.name).isTrue();
-                assertThat(Long.parseLong(repeated.group(1))).isBetween(write.versionWhenSent, current);
+                // Without a key or a merge's id, only a copy of this very attempt shares its refusal.
+                long earliest = write.keyed || write.merge != null ? write.versionWhenSent : attempt.versionWhenSent;
+                assertThat(Long.parseLong(repeated.group(1))).isBetween(earliest, current);
                 current = Long.parseLong(repeated.group(1));
             }
             boolean hasCause = write.merge != null

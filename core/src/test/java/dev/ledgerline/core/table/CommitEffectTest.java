@@ -10,8 +10,10 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.Sender;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -160,6 +162,15 @@ class CommitEffectTest {
 
         assertThat(node.table().commit(large, byRow(1))).isEqualTo(5);
         assertThat(last().effect()).isEqualTo(new CommitEffect(0, paths.size(), 0));
+    }
+
+    @Test
+    void aFileKeepsItsVectorThoughVectorsAreOff() {
+        commit(PLAIN, add("a", 1));
+        node.table().alter(Json.readRequest(lines("{'properties':{'deletionVectors':'false'}}"), TableChange.class));
+
+        commit(PLAIN, add("a", 1));
+        assertRefused(ErrorCode.CONFLICT, () -> commit(PLAIN, add("a", 1, 2)));
     }
 
     @Test

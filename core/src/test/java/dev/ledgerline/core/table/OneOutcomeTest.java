@@ -8,6 +8,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
@@ -22,9 +23,11 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -197,6 +200,36 @@ class OneOutcomeTest {
                 .isEqualTo(4);
         assertRefused(ErrorCode.CONFLICT, () -> cluster.start().send(Edit.add("c", 1), scanner.withEpoch("app", 2)))
                 .hasMessageContaining("backfill");
+    }
+
+    @Test
+    void aForwardedWriteWithoutAKeyHasOneOutcomeThoughItsCallLandsTwice() {
+        List<Cluster.Delivery> calls = new ArrayList<>();
+        follower.link = delivery -> {
+            calls.add(delivery);
+            return delivery.arrive();
+        };
+        follower.send(Edit.add("a", 1), CommitOptions.NONE);
+        assertRefused(ErrorCode.CONFLICT, () -> follower.send(Edit.remove("b"), CommitOptions.NONE));
+        long version = sequencer.send(new Edit(Map.of("b", 1L), Set.of("a")), CommitOptions.NONE);
+
+        calls.forEach(Cluster.Delivery::arrive);
+        outliveKeys();
+        calls.forEach(Cluster.Delivery::arrive);
+
+        assertThat(sequencer.version()).isEqualTo(version);
+    }
+
+    @Test
+    @KnownBug("small-handle-serves-twice")
+    void aSmallHandleServesOnce() {
+        byte[] handle;
+        try (ChangeBuilder builder = follower.table().newChange()) {
+            handle = TableFixture.build(builder, Edit.add("a", 1), true).toBytes();
+        }
+        follower.table().commitHandle(handle, KEYED);
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().commitHandle(handle, CommitOptions.NONE));
     }
 
     @Test

@@ -221,6 +221,22 @@ public final class Append {
     private boolean hasEpoch(TableInfo info) {
         CommitOptions commit = options.commit();
         Long last = commit.app() == null ? null : info.epochs().get(commit.app());
-        return last != null && commit.fingerprint() == null && commit.epoch() != null && commit.epoch() <= last;
+        if (last == null || commit.fingerprint() != null || commit.epoch() == null || commit.epoch() > last) {
+            return false;
+        }
+        try {
+            // Only the coordinator knows whose epoch it is. A commit that asks for a past version is skipped or
+            // refused.
+            return table.withId(info.id())
+                    .commitForResult(
+                            Actions.of(List.of(), List.of()),
+                            commit.withIdempotencyKey(null).withVersion(info.version()))
+                    .skipped();
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+            return false;
+        }
     }
 }
