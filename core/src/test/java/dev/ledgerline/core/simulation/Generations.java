@@ -165,10 +165,10 @@ final class Generations {
         world.store.objects().delete(world.store.objects().list(table.location + "/", "", Integer.MAX_VALUE));
     }
 
-    /** The ids of the tables that have been dropped by now. */
+    /** The ids of the tables that have been dropped by now. A seal that lands in a removed folder drops nothing. */
     Set<String> dropped() {
         return tables.values().stream()
-                .filter(table -> table.dropped)
+                .filter(table -> table.dropped && !(table.isLost && hasOnlyASeal(table)))
                 .map(table -> table.id)
                 .collect(Collectors.toSet());
     }
