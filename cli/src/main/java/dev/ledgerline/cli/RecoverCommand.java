@@ -35,7 +35,7 @@ final class RecoverCommand extends TableCommand {
     @Option(
             names = "--backup",
             paramLabel = "N",
-            description = "Recover the version that the backup of this number holds.")
+            description = "Recover the backup of this number instead of the newest.")
     private @Nullable Long backup;
 
     @Option(

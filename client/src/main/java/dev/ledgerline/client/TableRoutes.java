@@ -50,14 +50,14 @@ record TableRoutes(
         return positioned(pinned(Request.write(method, path + route)));
     }
 
-    /** A create or a drop. It is about the name, whose keys are kept for good, and so states no position. */
+    /** A create or a drop. It is about the name, whose keys are kept for good, so its position need not be fresh. */
     Request nameChange(String method, @Nullable String key) {
-        return keyed(pinned(Request.write(method, path)), key);
+        return keyed(position.statedIn(pinned(Request.write(method, path))), key);
     }
 
     /** Likewise. */
     Request rename(@Nullable String key) {
-        return keyed(pinned(Request.write("POST", path + "/rename")), key);
+        return keyed(position.statedIn(pinned(Request.write("POST", path + "/rename"))), key);
     }
 
     private Request positioned(Request request) {

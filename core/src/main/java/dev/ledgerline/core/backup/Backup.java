@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +49,8 @@ public final class Backup {
     private final Resources resources;
     private final Options options;
     private final Tally tally;
+    private final List<String> firstProblems = new ArrayList<>();
+    private long problems;
 
     /**
      * How strict it is.
@@ -62,8 +63,6 @@ public final class Backup {
     /** What was copied, and the number of the backup in its folder. */
     public record Result(long number, CopyReport copy) {}
 
-    private record Outcome(Result result, List<String> damaged) {}
-
     /** Takes the folder for this name's backups as {@code target}. */
     public Backup(Store target, Copier copier, Options options) {
         this.folder = new BackupFolder(target, copier.resources());
@@ -75,20 +74,29 @@ public final class Backup {
 
     /** {@code requirePin} asks the sequencer, and throws unless the pin is still in the log. */
     public Result run(PinInfo pin, Runnable requirePin) {
-        Outcome outcome = attempt(pin, requirePin);
-        if (!outcome.damaged().isEmpty()) {
-            throw new LedgerlineException(
-                    ErrorCode.CORRUPT,
-                    "Version " + pin.version() + " is backed up, but "
-                            + outcome.damaged().size()
-                            + " of the earlier backups in " + folder.store().location() + " cannot be mended. "
-                            + outcome.damaged().stream().limit(MOST_NAMED).collect(Collectors.joining(" "))
-                            + " Put that back from another copy, or give such a backup up by removing its manifest.");
-        }
-        return outcome.result();
+        Result result = attempt(pin, requirePin);
+        requireNoProblems(result);
+        return result;
     }
 
-    private Outcome attempt(PinInfo pin, Runnable requirePin) {
+    private synchronized void report(String problem) {
+        if (problems++ < MOST_NAMED) {
+            firstProblems.add(problem);
+        }
+    }
+
+    private synchronized void requireNoProblems(Result result) {
+        if (problems > 0) {
+            throw new LedgerlineException(
+                    ErrorCode.CORRUPT,
+                    "Version " + result.copy().version() + " is backup " + result.number() + " in "
+                            + folder.store().location()
+                            + ", but the check has found more than it could mend. " + String.join(" ", firstProblems)
+                            + (problems > MOST_NAMED ? " There are " + problems + " such problems in all." : ""));
+        }
+    }
+
+    private Result attempt(PinInfo pin, Runnable requirePin) {
         Store table = copier.open(pin.location());
         try (StoredLog log = new StoredLog(new Sources.LogIn(table, pin.incarnation(), null, null), resources)) {
             if (!log.isThere()) {
@@ -110,16 +118,17 @@ public final class Backup {
             List<RunRef> index = copyFiles(image, data, requirePin);
             Manifest manifest = new Manifest(image, index, tally.reportOn(image).missingFiles(), false);
             long number = publish(manifest, log, requirePin);
-            List<String> damaged = options.readsBack()
-                    ? new EarlierBackups(
-                                    folder,
-                                    data,
-                                    copier,
-                                    tally,
-                                    (earlier, checked) -> copyRuns(earlier, log.storage(), checked))
-                            .mend(manifest)
-                    : List.of();
-            return new Outcome(new Result(number, tally.reportOn(image)), damaged);
+            if (options.readsBack()) {
+                new EarlierBackups(
+                                folder,
+                                data,
+                                copier,
+                                tally,
+                                (earlier, checked) -> copyRuns(earlier, log.storage(), checked))
+                        .mend(manifest)
+                        .forEach(this::report);
+            }
+            return new Result(number, tally.reportOn(image));
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.CORRUPT
                     || e.code() == ErrorCode.VERSION_EXPIRED
@@ -175,15 +184,16 @@ public final class Backup {
         AtomicBoolean copied = new AtomicBoolean();
         resources.cores().forEachBlocking(names.size(), i -> {
             String name = names.get(i);
-            long size = folder.store().size(name);
+            String place = folder.mended().placeOf(name);
+            long size = folder.store().size(place);
             if (size >= 0) {
-                folder.store().makeDurable(name);
+                folder.store().makeDurable(place);
             } else {
                 size = source.store().size(name);
                 if (size < 0) {
                     throw CorruptException.missing(source.store().location() + "/" + name);
                 }
-                new StoredFile(source.store(), name, size).copyTo(folder.store(), name, ContentCheck.NONE, null);
+                new StoredFile(source.store(), name, size).copyTo(folder.store(), place, ContentCheck.NONE, null);
                 copied.set(true);
             }
             done.accept(size);
@@ -196,7 +206,7 @@ public final class Backup {
         resources
                 .cores()
                 .forEachBlocking(
-                        names.size(), i -> bytes.addAndGet(folder.store().size(names.get(i))));
+                        names.size(), i -> bytes.addAndGet(folder.mended().size(names.get(i))));
         return bytes.get();
     }
 
@@ -211,8 +221,8 @@ public final class Backup {
                 if (!names.contains(name) || !mended.add(name)) {
                     throw damage.renamed(folder.store().location() + "/" + name);
                 }
-                folder.store().delete(List.of(name));
                 check.accept(source);
+                folder.mended().giveUp(name);
                 copyAbsent(source, List.of(name), bytes -> {});
             }
         }
@@ -313,7 +323,7 @@ public final class Backup {
             }
             done.accept(batch.size() - doubtful.size());
             @Nullable Copy[] copies = new Copy[doubtful.size()];
-            resources.cores().forEachBlocking(copies.length, i -> {
+            copier.forEach(doubtful, i -> {
                 copies[i] = copyOf(doubtful.get(i));
                 done.accept(1);
             });
@@ -335,7 +345,9 @@ public final class Backup {
                 // Neither a size nor a date shows that a path which is in another run now has the same content.
                 if (earlier != null
                         && isSound(earlier, file)
-                        && (own != null || source.checksum(ContentCheck.NONE) == earlier.checksum())) {
+                        && (own != null
+                                ? !hasChanged(source, own)
+                                : source.checksum(ContentCheck.NONE) == earlier.checksum())) {
                     return earlier.inRun(file.run());
                 }
                 if (own != null) {
@@ -347,6 +359,21 @@ public final class Backup {
                 // A lost copy must no longer pass for this entry's.
                 return own == null ? null : own.inRun(~file.run());
             }
+        }
+
+        /** Only a check looks. A copy outlives an original that is plainly unsound. */
+        private boolean hasChanged(StoredFile source, Copy own) {
+            try {
+                if (!options.readsBack() || source.checksum(copier.check()) == own.checksum()) {
+                    return false;
+                }
+            } catch (StoredFile.Unsound e) {
+                return false;
+            }
+            report("The file " + source.location()
+                    + " has changed since it was copied. This backup has it as it is now,"
+                    + " and earlier ones as it was. `ledgerline verify --data` tells whether it is sound.");
+            return true;
         }
 
         private boolean isSound(Copy copy, FileWalk.File file) {

@@ -19,12 +19,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The backups of one name. No sound object in it is ever deleted, so backups and recoveries may overlap in any way.
+ * The backups of one name. No object in it is ever deleted, so backups and recoveries may overlap in any way.
  *
  * <pre>
  * manifests/&lt;~n&gt;            the nth whole backup
  * progress/&lt;~n&gt;             the index of copies, as far as some backup had got
  * runs/...                  the table's runs and bitmaps under their own names, and the index's runs
+ * mended/&lt;n&gt;/runs/...       the nth replacement of a damaged one
  * data/&lt;n&gt;/&lt;path&gt;           the nth copy of a path
  * </pre>
  */
@@ -35,13 +36,15 @@ final class BackupFolder {
     private static final Pattern NUMBERED = Pattern.compile("[a-z]+/(\\d{12})");
 
     private final Store store;
+    private final MendedStore mended;
     private final Storage storage;
 
     private record SavedIndex(@Tag("x") List<RunRef> index) {}
 
     BackupFolder(Store store, Resources resources) {
         this.store = store;
-        this.storage = Storage.in(store, resources);
+        this.mended = new MendedStore(store);
+        this.storage = Storage.in(mended, resources);
     }
 
     Store store() {
@@ -50,6 +53,10 @@ final class BackupFolder {
 
     Storage storage() {
         return storage;
+    }
+
+    MendedStore mended() {
+        return mended;
     }
 
     DataCopies copies() {

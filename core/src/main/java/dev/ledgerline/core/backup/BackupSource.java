@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 record BackupSource(BackupFolder folder, Manifest manifest, long highestVersion) implements Source {
     private static final int MOST_NAMED = 20;
 
-    /** The version that the options choose, or else the newest backup's, from the backup that has most of its files. */
+    /** The one that the options choose, or else the newest. Of several that fit, it is the one with most files. */
     static BackupSource of(BackupFolder folder, Recover.Options options) {
         List<BackupSummary> all = folder.summaries();
         BackupSummary.Subject wanted = choose(folder, all, options);
         BackupSummary best = all.stream()
                 .filter(backup -> backup.subject().equals(wanted))
+                .filter(backup -> options.backup() == null || options.backup() == backup.number())
                 .min(Comparator.comparingLong(BackupSummary::missingFiles)
                         .thenComparingLong(backup -> -backup.number()))
                 .orElseThrow();

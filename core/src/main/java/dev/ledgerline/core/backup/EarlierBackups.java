@@ -1,5 +1,6 @@
 package dev.ledgerline.core.backup;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
@@ -36,27 +37,31 @@ record EarlierBackups(
         LongConsumer done = copier.meter().begin("Checking the earlier backups", numbers.length, "backups");
         Manifest whole = checked;
         for (long number : numbers) {
+            boolean isCovered = false;
             try {
                 Manifest manifest = folder.manifest(number);
                 BackupSummary.Subject subject =
                         BackupSummary.of(number, manifest).subject();
-                if (manifest.missingFiles() < fewestMissing.getOrDefault(subject, Long.MAX_VALUE)) {
-                    mend(manifest, whole);
-                    whole = manifest;
-                    fewestMissing.put(subject, manifest.missingFiles());
+                isCovered = manifest.missingFiles() >= fewestMissing.getOrDefault(subject, Long.MAX_VALUE);
+                mend(manifest, whole);
+                whole = manifest;
+                fewestMissing.merge(subject, manifest.missingFiles(), Math::min);
+            } catch (CorruptException | StoredFile.Unsound damage) {
+                if (!isCovered) {
+                    problems.add(lost(number, damage));
                 }
-            } catch (CorruptException damage) {
-                problems.add(lost(number, "The object " + damage.objectName() + " is missing or damaged."));
-            } catch (StoredFile.Unsound damage) {
-                problems.add(lost(number, damage.detail()));
             }
             done.accept(1);
         }
         return problems;
     }
 
-    private static String lost(long number, String cause) {
-        return "Backup " + number + " (" + BackupFolder.manifestName(number) + "): " + cause;
+    private static String lost(long number, LedgerlineException damage) {
+        String cause = damage instanceof CorruptException object
+                ? "The object " + object.objectName() + " is missing or damaged."
+                : damage.detail();
+        return "Backup " + number + " is not whole. " + cause + " Put it back, or give that backup up by removing "
+                + BackupFolder.manifestName(number) + ".";
     }
 
     private void mend(Manifest manifest, Manifest whole) {
@@ -75,7 +80,7 @@ record EarlierBackups(
                 List<FileWalk.File> unchecked = batch.stream()
                         .filter(file -> file.ownCopy() != null && !isShared(file, checked, ahead))
                         .toList();
-                copier.resources().cores().forEachBlocking(unchecked.size(), i -> mend(unchecked.get(i)));
+                copier.forEach(unchecked, i -> mend(unchecked.get(i)));
             }
         }
     }

@@ -143,7 +143,7 @@ public final class Recover {
                 if (batch.isEmpty()) {
                     return;
                 }
-                resources.cores().forEachBlocking(batch.size(), i -> {
+                copier.forEach(batch, i -> {
                     copy(source.originalOf(batch.get(i)), folder, batch.get(i).path());
                     done.accept(1);
                 });

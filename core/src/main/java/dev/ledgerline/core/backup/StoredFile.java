@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StoredFile(Store store, String name, long size) {
     private static final int STEP_BYTES = 1 << 20;
+    private static final int LEAST_BUFFER_BYTES = 32 << 10;
 
     /** The object is missing, or is not what it should be. */
     static final class Unsound extends LedgerlineException {
@@ -27,6 +28,11 @@ record StoredFile(Store store, String name, long size) {
         Unsound(StoredFile file, String problem) {
             super(ErrorCode.CORRUPT, "The file " + file.location() + " " + problem + ".");
         }
+    }
+
+    /** What copying a file holds: a piece each for the read, the check, the copy and the upload. */
+    static long memoryBytes(long size) {
+        return 4 * Math.min(Math.max(size, LEAST_BUFFER_BYTES), STEP_BYTES);
     }
 
     boolean isThere() {
@@ -143,7 +149,7 @@ record StoredFile(Store store, String name, long size) {
         return new Unsound(this, "is damaged: its checksum does not match");
     }
 
-    private String location() {
+    String location() {
         return store.location() + "/" + name;
     }
 }

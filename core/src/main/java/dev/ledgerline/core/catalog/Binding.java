@@ -110,6 +110,16 @@ public final class Binding {
         }
     }
 
+    /** Whether the catalog knows the log to have held a table. The record of an old one that was damaged has no id. */
+    public boolean hasHeldATable() {
+        CatalogRecord own = record();
+        return own != null
+                && (own.tableId() != null
+                        || milestoneFolder()
+                                .filter(folder -> !folder.list("", "", 1).isEmpty())
+                                .isPresent());
+    }
+
     /** What is wrong with the record's copies. */
     public List<String> recordProblems() {
         Published own = published;

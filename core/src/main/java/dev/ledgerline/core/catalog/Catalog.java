@@ -254,7 +254,14 @@ public final class Catalog {
     /** Reads and commits rest on a log's marker alone. A takeover that makes one too late for this finds the object. */
     private void condemn(CatalogRecord record, Placement log) {
         Envelope.WITNESS.create(root, condemnationOf(record), "");
-        new TermMarkers(log.logFolder(root)).endAll();
+        try {
+            new TermMarkers(log.logFolder(root)).endAll();
+        } catch (StoreException e) {
+            // Once another has done all this, the log's folder may be removed.
+            if (!hasSuccessor(record)) {
+                throw e;
+            }
+        }
     }
 
     boolean isCondemned(CatalogRecord record) {

@@ -2,7 +2,7 @@ package dev.ledgerline.core.catalog;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.Store;
-import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,6 +49,11 @@ public final class FolderLogs {
         // The listing comes first, since it may show the notice of a create that is under way.
         boolean hasObjects = hasSlotsOrRoots(metadata);
         byte[] first = hasObjects ? metadata.read(FIRST_SLOT) : null;
+        if (first != null && !Envelope.SLOT.isIntact(first)) {
+            // The notice is alone, and a log is not.
+            return metadata.list(SLOTS, "", 2).size() > 1
+                    || !metadata.list(ROOTS, "", 1).isEmpty();
+        }
         return first == null ? hasObjects : Envelope.formatOf(first) < FIRST_FORMAT_WITH_CATALOG;
     }
 
@@ -64,7 +69,11 @@ public final class FolderLogs {
 
     /** What the object that {@link #shutOutOldFormats} stores says of itself, or null if {@code bytes} are another. */
     public static @Nullable String noticeIn(byte[] bytes) {
-        return Arrays.equals(bytes, Envelope.SLOT.seal(NOTICE)) ? NOTICE : null;
+        // Each format seals it with its own number.
+        boolean isNotice = bytes.length == Envelope.SLOT.seal(NOTICE).length
+                && Envelope.SLOT.isIntact(bytes)
+                && new String(bytes, StandardCharsets.ISO_8859_1).contains(NOTICE);
+        return isNotice ? NOTICE : null;
     }
 
     private static boolean hasSlotsOrRoots(Store log) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,14 @@ public record OccupiedFolders(Store root) {
             }
         }
         return root.read(noteOf(folder)) != null;
+    }
+
+    /** Whether it has anything but logs. Vacuum would take such a file for an imported one of the same path. */
+    public boolean hasFiles(String folder) {
+        String logs = folder + "/" + Placement.METADATA + "/";
+        return Stream.of("", logs + Character.toString(Character.MAX_CODE_POINT - 2))
+                .flatMap(after -> root.list(folder + "/", after, 1).stream())
+                .anyMatch(name -> !name.startsWith(logs));
     }
 
     private boolean showsATable(String step, String prefix) {

@@ -5,7 +5,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
-import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.replay.History;
@@ -136,8 +135,7 @@ public record TableLog(
     public TableState served(TableState newest) {
         binding().yieldToRename(newest.naming().departure());
         binding().yieldTo(newest.successor());
-        CatalogRecord record = binding().record();
-        if (newest.identity() == null && record != null && record.tableId() != null) {
+        if (newest.identity() == null && binding().hasHeldATable()) {
             binding().requireInForce();
             throw new LedgerlineException(
                     ErrorCode.CORRUPT,

@@ -152,6 +152,11 @@ public final class Ledger implements AutoCloseable {
         names.bind(names.keyOf(requireName(name), "bind", key), expected, placement, tableId, highestOldVersion);
     }
 
+    /** A handle for a drop or a rename, whose refusal must last even if the name has never been used. */
+    public Table tableToEnd(String name, @Nullable String id) {
+        return new Table(requireName(name), id, null, finder, names);
+    }
+
     /** For a drop or a recovery, which must work even if the name's record in the catalog is damaged. */
     public void rebuildRecordIfLost(String name) {
         new RecordRepair(root, catalog, finder.unnamed()).rebuildIfLost(requireName(name));

@@ -67,6 +67,11 @@ final class NameChanges {
             return record == null ? 0 : record.number() + 1;
         }
 
+        String id() {
+            return Objects.requireNonNullElse(
+                    damage == null || record == null ? liveId() : record.tableId(), UNKNOWN_ID);
+        }
+
         long version() {
             return state == null ? 0 : state.version();
         }
@@ -97,7 +102,7 @@ final class NameChanges {
 
     /** See {@link Renames#rename}. Upkeep is scheduled by name. */
     String rename(String from, String to, TablePin pin, @Nullable String key) {
-        String id = new Renames(this, catalog, finder).rename(from, to, pin, key);
+        String id = new Renames(this, catalog).rename(from, to, pin, key);
         new ChangeNotes(root).leave(to);
         return id;
     }
@@ -110,7 +115,7 @@ final class NameChanges {
             if (earlier != null) {
                 return earlier;
             }
-            Placement placement = holder.isTaken() ? null : place(key.name(), holder.record);
+            Placement placement = holder.isTaken() ? null : place(key.name(), holder.record, definition.root() != null);
             Supplier<LedgerlineException> conflict = () -> holder.isTaken() ? exists(holder) : key.refusedBefore(0);
             if (!key.admit("", holder.state, !holder.isTaken(), holder.nextNumber(), conflict) || placement == null) {
                 return null;
@@ -143,18 +148,20 @@ final class NameChanges {
      * @param version if given, it conflicts unless that is the table's newest
      */
     String drop(NameKey key, TablePin pin, @Nullable Long version) {
+        return key.keepingConflict(":" + version, () -> attemptDrop(key, pin, version));
+    }
+
+    private String attemptDrop(NameKey key, TablePin pin, @Nullable Long version) {
         return attempt(key.name(), holder -> {
             String earlier = key.outcome(holder.state);
             if (earlier != null) {
                 return earlier;
-            } else if (holder.record == null || !holder.isTaken()) {
-                throw finder.notFound(key.name(), holder.record);
+            } else if (!meets(key, holder, pin) || holder.record == null) {
+                return null;
             } else if (version != null && holder.damage != null) {
                 throw holder.damage;
             }
-            String id = Objects.requireNonNullElse(
-                    holder.damage == null ? holder.liveId() : holder.record.tableId(), UNKNOWN_ID);
-            pin.check(id);
+            String id = holder.id();
             if (!admitDrop(key, holder, version)) {
                 return null;
             }
@@ -162,6 +169,20 @@ final class NameChanges {
             key.carryOver(holder.state);
             CatalogRecord winner = publish(holder, holder.record.dropping(id, key.hash()), version, Long.MAX_VALUE);
             return winner.key().equals(key.hash()) ? id : null;
+        });
+    }
+
+    /** Throws unless the name stands for the table, and the log, that the request means. See {@link NameKey#meets}. */
+    boolean meets(NameKey key, Holder holder, TablePin pin) {
+        boolean isThere = holder.isTaken() && pin.allows(holder.id());
+        if (isThere && holder.damage == null && holder.table != null) {
+            holder.table.log().positions().require(pin.stated());
+        }
+        return key.meets(pin.isGiven() ? ":" + pin.id() : "", isThere, holder.nextNumber(), () -> {
+            if (holder.isTaken()) {
+                pin.check(holder.id());
+            }
+            return finder.notFound(key.name(), holder.record);
         });
     }
 
@@ -174,6 +195,7 @@ final class NameChanges {
                 ":" + version,
                 holder.state,
                 isMet,
+                holder.version() > version,
                 holder.nextNumber(),
                 () -> isMet
                         ? key.refusedBefore(version)
@@ -318,13 +340,13 @@ final class NameChanges {
     }
 
     /** Chooses where a new table will lie. The name's own folder goes to its first table, unless it holds another's files. */
-    private Placement place(String name, @Nullable CatalogRecord last) {
-        Placement placement = Placement.fresh(name, last == null && isVacant(name), resources.platform());
-        return new FolderLogs(placement.folder(root)).shutOutOldFormats() ? placement : place(name, last);
+    private Placement place(String name, @Nullable CatalogRecord last, boolean hasRoot) {
+        Placement placement = Placement.fresh(name, last == null && isVacant(name, hasRoot), resources.platform());
+        return new FolderLogs(placement.folder(root)).shutOutOldFormats() ? placement : place(name, last, hasRoot);
     }
 
     /** Refuses to make an empty table in the place of one that somebody has copied into the store. */
-    private boolean isVacant(String name) {
+    private boolean isVacant(String name, boolean hasRoot) {
         FolderLogs folder = new FolderLogs(root.under(name));
         if (folder.logs().stream()
                 .anyMatch(incarnation -> finder.unnamed().hasCommits(name, new Placement(name, incarnation)))) {
@@ -332,7 +354,8 @@ final class NameChanges {
                     ? new TableEndedException(name)
                     : LedgerlineException.badRequest(finder.unnamed().remedy(name, name) + " No table was created.");
         }
-        return !folder.hasOldLog() && !new OccupiedFolders(root).contains(name);
+        OccupiedFolders occupied = new OccupiedFolders(root);
+        return !folder.hasOldLog() && !occupied.contains(name) && !(hasRoot && occupied.hasFiles(name));
     }
 
     /** Deletes a prepared log that has lost the race for its record. Nothing names it, so a failure costs only room. */

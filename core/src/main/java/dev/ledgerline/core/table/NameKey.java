@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -59,17 +60,53 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
             boolean isMet,
             long number,
             Supplier<LedgerlineException> conflict) {
+        return admit(condition, present, isMet, false, number, conflict);
+    }
+
+    /** @param hasPassed whether the table before record {@code number} can never meet the condition again */
+    boolean admit(
+            String condition,
+            @Nullable TableState present,
+            boolean isMet,
+            boolean hasPassed,
+            long number,
+            Supplier<LedgerlineException> conflict) {
         Decision proposed = isMet ? Decision.as(number) : Decision.REFUSED;
-        String attempt = KeySearch.hash("refused:" + hash + condition);
+        String attempt = attemptOf(condition);
         Identity identity = present == null ? null : present.identity();
         if (identity != null && identity.hasRefused(attempt)) {
             throw conflict.get();
         }
         Long decided = (isRepeatable ? decisions.decide(attempt, proposed) : proposed).number();
-        if (decided == null || ((decided != number || !isMet) && isLost(decided))) {
+        if (decided == null || (decided == number && hasPassed) || ((decided != number || !isMet) && isLost(decided))) {
             throw conflict.get();
         }
         return decided == number && isMet && reserve(number);
+    }
+
+    /**
+     * For a drop or a rename. That it has found no table lasts, since one may come to the name.
+     *
+     * @param statedId empty if the request is for any table
+     * @return false if another copy has met the table and may still take effect, so look again
+     */
+    boolean meets(String statedId, boolean isThere, long number, Supplier<LedgerlineException> notFound) {
+        Decision proposed = isThere ? Decision.as(number) : Decision.REFUSED;
+        Long met = (isRepeatable ? decisions.decide(KeySearch.hash("met:" + hash + statedId), proposed) : proposed)
+                .number();
+        if (met == null) {
+            throw isThere
+                    ? LedgerlineException.notFound(
+                            "A copy of this request found no table " + name + ", and their"
+                                    + " Idempotency-Key keeps that outcome. Nothing was written. To try it anew, give it another key.")
+                    : notFound.get();
+        } else if (!isThere) {
+            Long reserved = decisions.decide(hash, Decision.as(met)).number();
+            if (reserved != null && isLost(reserved)) {
+                throw notFound.get();
+            }
+        }
+        return isThere;
     }
 
     /** Like {@link #admit}, for the key alone. */
@@ -97,6 +134,22 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
                 "A request like this one was refused, and their Idempotency-Key keeps that outcome."
                         + " Nothing was written. To try it anew, give it another key.",
                 version);
+    }
+
+    /** Runs a drop or a rename. If a copy was {@linkplain #admit refused}, that answer holds although its table has gone. */
+    String keepingConflict(String condition, Supplier<String> change) {
+        try {
+            return change.get();
+        } catch (LedgerlineException e) {
+            boolean wasRefused = e.code() == ErrorCode.NOT_FOUND
+                    && isRepeatable
+                    && Decision.REFUSED.equals(decisions.find(attemptOf(condition)));
+            throw wasRefused ? refusedBefore(0) : e;
+        }
+    }
+
+    private String attemptOf(String condition) {
+        return KeySearch.hash("refused:" + hash + condition);
     }
 
     private boolean isLost(long number) {

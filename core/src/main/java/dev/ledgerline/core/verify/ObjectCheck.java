@@ -114,7 +114,7 @@ final class ObjectCheck {
     }
 
     /**
-     * Reads the slots from {@code first} to that of {@code head}, and the stored runs of their commits.
+     * Reads the slots from {@code first} to that of {@code head}, and the stored runs of their commits and filled keys.
      *
      * @param onLoss hears of each slot that is missing or damaged
      */
@@ -122,8 +122,8 @@ final class ObjectCheck {
         List<RunRef> runs = new ArrayList<>();
         AtomicLong next = new AtomicLong(first);
         Consumer<Slot> reader = slot -> {
-            List<RunRef> stored = slot.commits().stream()
-                    .flatMap(commit -> commit.change().runs())
+            List<RunRef> stored = slot.entries().stream()
+                    .flatMap(ObjectCheck::runsThatReplaysNeed)
                     .filter(run -> !run.isInline())
                     .toList();
             // The commits in the floor's own slot have been given up.
@@ -150,6 +150,14 @@ final class ObjectCheck {
             }
         }
         sums(runs.stream());
+    }
+
+    private static Stream<RunRef> runsThatReplaysNeed(Entry entry) {
+        return entry instanceof Entry.Commit commit
+                ? commit.change().runs()
+                : entry instanceof Entry.KeysFilled filled
+                        ? Stream.of(filled.files().ref())
+                        : Stream.empty();
     }
 
     /** It reads ahead, so it may stop some slots before the one that is damaged. */

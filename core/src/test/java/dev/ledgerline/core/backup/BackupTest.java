@@ -17,6 +17,7 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TablePins;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,6 +84,22 @@ class BackupTest {
         node.backup();
         assertThat(site.backedUp()).isEqualTo(node.contents());
         assertThat(site.names("backups/t/data/")).hasSize(2);
+    }
+
+    @Test
+    void noMoreFilesAreCopiedAtOnceThanTheBudgetHolds() {
+        for (int i = 0; i < 16; i++) {
+            node.add("file-" + i, "x".repeat(1 << 20));
+        }
+        List<Integer> widths = new ArrayList<>();
+        node.check = (name, size, bytes) -> {
+            widths.add(node.width);
+            return bytes;
+        };
+
+        node.backup();
+        node.recover(Site.REPLACE);
+        assertThat(widths).hasSize(32).allMatch(width -> width >= 1 && width <= 8);
     }
 
     @Test

@@ -4,8 +4,11 @@ import static dev.ledgerline.core.backup.Site.REPLACE;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.backup.Site.Node;
+import dev.ledgerline.core.store.StoreStep;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -96,5 +99,38 @@ class LastingBackupsTest {
         assertThat(node.backup().copiedFiles()).isEqualTo(1);
         assertThat(site.names("backups/t/data/")).hasSize(2);
         assertThat(site.backedUp()).isEqualTo(first);
+    }
+
+    @Test
+    void aCheckKeepsBothContentsOfAFileThatHasChangedInPlaceAndSaysSo() {
+        node.backup();
+        site.put("served/t/a", "rows of A");
+
+        assertRefused(ErrorCode.CORRUPT, () -> node.backup(CHECK)).hasMessageContaining("served/t/a");
+        assertThat(site.backedUp()).isEqualTo(node.contents());
+        assertThat(site.backedUp(Site.FREE.withBackup(1L))).isEqualTo(first);
+        assertThat(node.backup(CHECK).copiedFiles()).isZero();
+    }
+
+    @Test
+    void damagedRunsAreReplacedWithoutADeleteThatCouldLandLate() {
+        node.table().checkpoint(true);
+        node.backup();
+        List<StoreStep> steps = node.store.recordSteps();
+        String run = node.table()
+                .read(At.newest())
+                .files()
+                .get(0)
+                .run()
+                .ref()
+                .objectNames()
+                .get(0);
+        for (int round = 0; round < 2; round++) {
+            site.names("backups/").stream().filter(name -> name.endsWith(run)).forEach(name -> site.objects()
+                    .truncate(name, 9));
+            node.backup(CHECK);
+            assertThat(site.backedUp(Site.FREE.withBackup(1L))).isEqualTo(first);
+        }
+        assertThat(steps).noneMatch(StoreStep.Kind.DELETE.of("backups/"));
     }
 }

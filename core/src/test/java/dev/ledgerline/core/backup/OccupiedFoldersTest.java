@@ -46,4 +46,12 @@ class OccupiedFoldersTest {
 
         assertThat(node.create().folder()).isEqualTo("served/t");
     }
+
+    @Test
+    void unlessItHasARootWhoseFilesMayShareTheirPaths() {
+        site.put("served/t/day=1/a.parquet", "rows");
+        node.ledger.create(Site.NAME, Site.DEFINITION.withRoot("memory/copy"));
+
+        assertThat(node.folder()).startsWith("served/t~");
+    }
 }

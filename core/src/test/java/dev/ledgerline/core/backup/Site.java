@@ -24,6 +24,8 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.table.TablePins;
 import dev.ledgerline.core.table.View;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,7 +151,10 @@ final class Site implements AutoCloseable {
     /** A process that is both a command and its coordinator, and takes the table over whenever it writes. */
     final class Node {
         final FaultyStore store = Site.this.store.newProcess();
-        final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
+        /** How many threads the last blocking work could have had. */
+        int width;
+
+        final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, notingWidth(Cores.inline()));
         final Ledger ledger;
         ContentCheck check = ContentCheck.NONE;
         private final String name;
@@ -157,6 +162,20 @@ final class Site implements AutoCloseable {
         private Node(String folder, String name) {
             this.name = name;
             this.ledger = Ledger.embedded(store.under(folder), resources.resources());
+        }
+
+        private Cores notingWidth(Cores cores) {
+            return (Cores) Proxy.newProxyInstance(
+                    Cores.class.getClassLoader(), new Class<?>[] {Cores.class}, (proxy, method, arguments) -> {
+                        width = method.getName().equals("forEachBlocking")
+                                ? (int) arguments[arguments.length - 2]
+                                : width;
+                        try {
+                            return method.invoke(cores, arguments);
+                        } catch (InvocationTargetException e) {
+                            throw e.getCause();
+                        }
+                    });
         }
 
         Table table() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -165,6 +166,43 @@ public class MigrationTest {
         assertRefused(ErrorCode.BAD_REQUEST, () -> start().create("copy", DEFINITION))
                 .hasMessageContaining("ledgerline recover copy");
         assertThat(start().tables()).containsExactly("plain", "reused");
+    }
+
+    /** Nothing tells it from the folder of the test above. */
+    @Test
+    @KnownBug("old-import-after-the-migration")
+    void aTableThatAnOldCommandWritesAfterTheMigrationIsServed() {
+        removeFolder("plain");
+        start().migrate();
+        MemoryStore imported = oldStore();
+        imported.list("plain/", "", 100)
+                .forEach(name -> store.objects().create(name, ByteBuffer.wrap(imported.read(name))));
+
+        assertThat(start().tables()).contains("plain");
+    }
+
+    @Test
+    void aDamagedFormatByteDoesNotGiveATablesNameAway() {
+        String slot = "plain/_ledgerline/" + TableFixture.firstTermSlot(0);
+        byte[] bytes = store.objects().read(slot).clone();
+        bytes[5] = 3;
+        store.objects().delete(List.of(slot));
+        store.objects().create(slot, ByteBuffer.wrap(bytes));
+        start().migrate();
+
+        assertRefused(ErrorCode.CONFLICT, () -> start().create("plain", DEFINITION));
+    }
+
+    @Test
+    void aTableThatWasDamagedAtTheMigrationCannotVanishLater() {
+        String slot = "plain/_ledgerline/" + TableFixture.firstTermSlot(1);
+        store.objects().flipBit(slot, 20);
+        start().migrate();
+        store.objects().flipBit(slot, 20);
+        add(start(), "plain", "later");
+        removeFolder("plain");
+
+        assertRefused(ErrorCode.CORRUPT, () -> describe("plain"));
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Cluster.Node;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -77,6 +78,23 @@ class KeyFillTest {
         assertThat(plan(1, 2)).isEqualTo(ALL);
         assertThat(plan(2, 2)).containsExactly("f2");
         assertThat(node.table().verify().problems()).isEmpty();
+    }
+
+    @Test
+    void verifyReadsFilledKeysThatOnlyEarlierVersionsNeed() {
+        add(LongStream.range(4, 900).toArray());
+        Store log = node.table().log().storage().store();
+        List<String> before = log.list("runs/", "", 1000);
+        fill(node);
+        List<String> filled = log.list("runs/", "", 1000).stream()
+                .filter(name -> name.contains(".keys") && !before.contains(name))
+                .toList();
+        add();
+        node.table().checkpoint(true);
+        log.delete(filled);
+
+        assertThat(filled).isNotEmpty();
+        assertThat(cluster.start("b").table().verify().problems()).anyMatch(problem -> problem.contains(".keys"));
     }
 
     @Test

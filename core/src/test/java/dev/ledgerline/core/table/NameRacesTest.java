@@ -42,6 +42,30 @@ class NameRacesTest {
     }
 
     @Test
+    void aConditionalDropThatLostARaceKeepsItsConflict() {
+        Node node = cluster.start();
+        Node writer = cluster.start();
+        node.store.at(
+                0,
+                Kind.CREATE.of("/keys/"),
+                () -> TableFixture.commit(writer.table(), Edit.add("a", 1), true, CommitOptions.NONE));
+
+        assertRefused(ErrorCode.CONFLICT, () -> node.table().drop("key", 0L));
+        assertRefused(ErrorCode.CONFLICT, () -> node.table().drop("key", 0L));
+    }
+
+    @Test
+    void aConflictOutlastsItsTable() {
+        Node node = cluster.start();
+        node.ledger.create("taken", Cluster.DEFINITION);
+        for (int copy = 0; copy < 2; copy++) {
+            assertRefused(ErrorCode.CONFLICT, () -> node.table().renameTo("taken", "rename"));
+            assertRefused(ErrorCode.CONFLICT, () -> node.table().drop("drop", 7L));
+            node.table().drop("another");
+        }
+    }
+
+    @Test
     void onlyTheFirstTableOfANameHasItsFolder() {
         Node node = cluster.start();
         List<String> locations = new ArrayList<>();

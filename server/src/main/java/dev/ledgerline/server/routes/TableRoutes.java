@@ -113,7 +113,7 @@ record TableRoutes(Tables tables, Admission lanes) {
                         ErrorCode.FORBIDDEN,
                         "This token is limited to some tables, and the new name is not among them.");
             }
-            tables.open(exchange).renameTo(request.to(), CommitRoutes.keyOf(exchange));
+            tables.openToEnd(exchange).renameTo(request.to(), CommitRoutes.keyOf(exchange));
             exchange.sendNoContent();
         });
     }
@@ -122,7 +122,7 @@ record TableRoutes(Tables tables, Admission lanes) {
         Long version = exchange.query().optionalNumber("version");
         exchange.runIn(lanes.heavy(), () -> {
             tables.ledger().rebuildRecordIfLost(exchange.table());
-            tables.open(exchange).drop(CommitRoutes.keyOf(exchange), version);
+            tables.openToEnd(exchange).drop(CommitRoutes.keyOf(exchange), version);
             exchange.sendNoContent();
         });
     }

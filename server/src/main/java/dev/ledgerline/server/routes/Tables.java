@@ -27,7 +27,17 @@ public record Tables(Ledger ledger, Resources resources) {
 
     Table open(Exchange exchange, @Nullable String id) {
         admit(ledger, exchange, exchange.table());
-        Table table = identified(exchange, ledger.table(exchange.table(), id))
+        return forRequest(exchange, ledger.table(exchange.table(), id));
+    }
+
+    /** For a drop or a rename. */
+    Table openToEnd(Exchange exchange) {
+        admit(ledger, exchange, exchange.table());
+        return forRequest(exchange, ledger.tableToEnd(exchange.table(), exchange.header(ID)));
+    }
+
+    private static Table forRequest(Exchange exchange, Table found) {
+        Table table = identified(exchange, found)
                 .forRequestAfter(position(Position.HEADER, exchange.header(Position.HEADER)));
         if (exchange.header(Position.HEADER) == null && exchange.header(TimeHeaders.SENT) == null) {
             table.forUndatedRequest();
