@@ -217,6 +217,13 @@ class TableTest(rig.Cluster):
             table.append(pd.DataFrame({"v": pd.Series([values[0], None, float("nan")], dtype=object)}))
             self.assertEqual(table.scan().to_table()["v"].to_pylist(), [values[0], None, None])
 
+    def test_objects_are_judged_as_arrow_reads_them(self) -> None:
+        day, wall = date(2026, 1, 1), datetime(2026, 1, 2, 8, 30)
+        table = self.new_table(pa.table({"v": [{"day": day}]}).schema)
+        self.assertRaises(ledgerline.SchemaError, table.append, pd.DataFrame({"v": [{b"day": day}, {b"day": wall}]}))
+        table.append(pd.DataFrame({"v": [{"day": pa.scalar(day)}]}))
+        self.assertEqual(table.scan().to_table()["v"].to_pylist(), [{"day": day}])
+
     def test_an_index_with_data_is_never_dropped(self) -> None:
         table = self.new_table(pa.schema([("id", pa.int64()), ("wall", pa.timestamp("us"))]))
         series = pd.DataFrame({"id": [1, 2]}, pd.date_range("2026-12-01", periods=2))

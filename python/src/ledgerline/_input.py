@@ -56,11 +56,12 @@ def _require_unchanged(values: Any, name: str, kind: pa.DataType) -> None:
 
 
 def _require_fit(value: Any, path: str, kind: pa.DataType) -> None:
-    if sys.modules["pandas"].isna(value) is True:
+    if isinstance(value, pa.Scalar) or sys.modules["pandas"].isna(value) is True:
         return
     if pa.types.is_struct(kind):
         for member in kind:
-            _require_fit(value.get(member.name), f"{path}.{member.name}".removeprefix("."), member.type)
+            inner = value.get(member.name, value.get(member.name.encode()))
+            _require_fit(inner, f"{path}.{member.name}".removeprefix("."), member.type)
     elif pa.types.is_list(kind):
         for inner in value:
             _require_fit(inner, path, kind.value_type)

@@ -3,6 +3,7 @@ package dev.ledgerline.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.MergeClauses;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -79,6 +80,63 @@ class ExactLiteralsTest {
                         + " AND id = '1.5'::INTEGER AND seen = TIMESTAMP '2026-12-01T08:00:00Z'"
                         + " AND seen = '2026-12-01 10:00:00.000000000+02:00' AND day = '2026-12-01 00:00:00'"
                         + " AND seen = TIMESTAMP WITH TIME ZONE '2026-12-01 10:00:00+02:00' AND day < 'infinity'"))
+                .hasSize(1);
+    }
+
+    @Test
+    void aFineNumberLeavesItsNeighboursTheirMeaning() {
+        assertThat(select("tenth IN (0.1, 123456789) AND tenth BETWEEN -999999999 AND '0.1'"))
+                .hasSize(1);
+        assertThat(delete("tenth NOT BETWEEN -999999999 AND 0.1").matchedRows()).isZero();
+    }
+
+    @Test
+    void aRepeatedExpressionMeansTheSameEachTime() {
+        assertThat(cluster.select("""
+                        SELECT half < 0.50000001 AS low, count(*) FILTER (half < 0.50000002) AS n
+                        FROM target GROUP BY target.HALF < 0.50000001 HAVING count(*) FILTER (half < 0.50000002) = 1
+                        """)).containsExactly("(true, 1)");
+    }
+
+    @Test
+    void theEndOfADayIsAnUpperBoundThatRoundingDoesNotChange() {
+        assertThat(select("day BETWEEN '2026-12-01' AND '2026-12-01 23:59:59' AND day > '2026-11-30 08:00'"
+                        + " AND seen <= '2026-12-01 08:00:00.000000999' AND '2026-12-01 08:00' >= day"
+                        + " AND seen > TIMESTAMP '2026-12-01 07:59:59.9999999'"))
+                .hasSize(1);
+        assertThat(select("seen <= '2026-12-01 07:59:59.999999999' OR day <= '2026-11-30 23:59:59.9999999'"))
+                .isEmpty();
+        assertThatThrownBy(() -> select("day < '2026-12-01 08:00'")).hasMessageContaining("would lose");
+        assertThatThrownBy(() -> select("day <= '2026-11-30 24:00:00'")).hasMessageContaining("would lose");
+        assertThatThrownBy(() -> select("'2026-12-01 08:00' <= day")).hasMessageContaining("would lose");
+    }
+
+    @Test
+    void aLocalFileMayGoByTheNameThatDuckDbGivesIt(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
+
+        for (String ids :
+                List.of("SELECT ids.id FROM '" + file + "'", "SELECT read_csv.id FROM read_csv('" + file + "')")) {
+            assertThat(select("id IN (" + ids + ") AND half < 0.50000001"))
+                    .as(ids)
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    @KnownBug("literals-rounded-out-of-sight")
+    void aFineNumberIsExactWhereverItStands() {
+        assertThat(select("half IN [0.50000001] OR half IN (SELECT 0.50000001) OR half = 0.5 + 0.00000001"
+                        + " OR pow(id, 53) = 9007199254740993"))
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug("literals-rounded-out-of-sight")
+    void aHiddenColumnOfALocalFileHidesNoLiteral(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
+
+        assertThat(select("EXISTS (SELECT filename FROM '" + file + "') AND half < 0.50000001"))
                 .hasSize(1);
     }
 

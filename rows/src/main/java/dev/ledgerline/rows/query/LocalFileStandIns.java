@@ -42,13 +42,16 @@ final class LocalFileStandIns {
 
     private void visit(JsonNode node) {
         int start = node.path("query_location").asInt(-1);
-        if (READER.matcher(node.at("/function/function_name").asText()).matches()) {
-            String alias = node.path("alias").asText();
-            replace(start, node.path("query_location_length").asInt(), alias.isEmpty() ? "" : Sql.name(alias));
+        String function = node.at("/function/function_name").asText();
+        String alias = node.path("alias").asText();
+        if (READER.matcher(function).matches()) {
+            replace(start, node.path("query_location_length").asInt(), alias.isEmpty() ? function : alias);
         } else if (node.path("type").asText().equals("BASE_TABLE") && start >= 0) {
             Matcher file = FILE.matcher(new String(text, start, text.length - start, UTF_8));
             if (file.lookingAt()) {
-                replace(start, file.group().getBytes(UTF_8).length, "");
+                // A stated alias follows what is replaced. Without one, DuckDB takes the first word of the file's name.
+                String stem = node.path("table_name").asText().replaceFirst("(?s)(.*/)?\\.*([^.]*).*", "$2");
+                replace(start, file.group().getBytes(UTF_8).length, alias.isEmpty() ? stem : "");
             }
         } else {
             node.forEach(this::visit);
@@ -56,11 +59,14 @@ final class LocalFileStandIns {
     }
 
     private void replace(int start, int length, String alias) {
-        String table = "\"" + tables.size() + "$\"";
+        String table = "_$" + tables.size();
+        byte[] standIn = (table + (alias.isEmpty() ? "" : Sql.name(alias))).getBytes(UTF_8);
+        if (standIn.length > length) {
+            standIn = table.getBytes(UTF_8);
+        }
         engine.execute("CREATE TABLE %s AS FROM %s LIMIT 0".formatted(table, new String(text, start, length, UTF_8)));
         tables.add(table);
         Arrays.fill(text, start, start + length, (byte) ' ');
-        byte[] standIn = (table + " " + alias).getBytes(UTF_8);
         System.arraycopy(standIn, 0, text, start, standIn.length);
     }
 }
