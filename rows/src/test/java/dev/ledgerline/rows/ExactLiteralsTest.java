@@ -116,7 +116,7 @@ class ExactLiteralsTest {
         Path file = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
 
         for (String ids :
-                List.of("SELECT ids.id FROM '" + file + "'", "SELECT read_csv.id FROM read_csv('" + file + "')")) {
+                List.of("SELECT ids.id FROM'" + file + "'", "SELECT read_csv.id FROM read_csv('" + file + "')")) {
             assertThat(select("id IN (" + ids + ") AND half < 0.50000001"))
                     .as(ids)
                     .hasSize(1);

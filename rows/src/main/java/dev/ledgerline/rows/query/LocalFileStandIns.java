@@ -59,7 +59,8 @@ final class LocalFileStandIns {
     }
 
     private void replace(int start, int length, String alias) {
-        String table = "_$" + tables.size();
+        // Unquoted, to leave room for the alias, so the space must part it from the word before.
+        String table = " _$" + tables.size();
         byte[] standIn = (table + (alias.isEmpty() ? "" : Sql.name(alias))).getBytes(UTF_8);
         if (standIn.length > length) {
             standIn = table.getBytes(UTF_8);

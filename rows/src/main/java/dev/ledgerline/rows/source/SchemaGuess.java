@@ -42,6 +42,12 @@ final class SchemaGuess implements Cells {
         SchemaGuess schema = new SchemaGuess(first, name -> true, true);
         first.read(schema);
         List<String> names = List.copyOf(schema.names);
+        if (first instanceof CsvFile && first.titleRows < first.options.csv().titleRows()) {
+            throw LedgerlineException.badRequest(
+                    ("%s: the row '%s' looks like the header, but --title-rows says that it may be a title. If it is one,"
+                                    + " remove it or create the table first. Otherwise pass --title-rows %s.")
+                            .formatted(first.path, String.join("', '", names), first.titleRows));
+        }
         if (first instanceof CsvFile csv && csv.mayBeOneColumn) {
             schema.requireEvidentHeader(chosen, csv.hasMarkedTitles);
         }

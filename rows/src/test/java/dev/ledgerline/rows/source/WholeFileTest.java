@@ -335,6 +335,20 @@ class WholeFileTest {
                 .hasMessageContaining("does not show its century");
     }
 
+    @Test
+    void statedTitlesAreSkippedAndNeverNameANewTablesColumns() throws IOException {
+        TextOptions oneTitle =
+                TextOptions.DEFAULTS.withCsv(new CsvOptions(Quotes.AUTO, Doubtful.REFUSE, Doubtful.REFUSE, 1));
+
+        assertThat(read("a string; b string", file("Report,May~a,b~x,y"), oneTitle))
+                .containsExactly("(x, y)");
+        assertThat(Source.schemaOf(engine, List.of(file("Report~a;b~x;y")), oneTitle, Map.of()))
+                .extracting(Field::name)
+                .containsExactly("a", "b");
+        assertThatThrownBy(() -> Source.schemaOf(engine, List.of(file("Report,May~a,b~x,y")), oneTitle, Map.of()))
+                .hasMessageContaining("it may be a title");
+    }
+
     private static TextOptions doubtful(Doubtful action) {
         return TextOptions.DEFAULTS.withCsv(new CsvOptions(Quotes.AUTO, action, action));
     }
