@@ -4,7 +4,7 @@ Fixed. Breaks G1.
 
 **Found by** an independent model reviewer, by reading.
 
-**How it showed.** An entry stated 5 of its file's 10 rows. After a `DELETE` of one, `count(*)` gave 4.
+**How it showed.** An entry stated 5 of its file's 10 rows. A `DELETE` of one showed in the feed as that of six.
 
 **Cause.** `VectorWriter` believed `numRecords`, where the row commands check the footer.
 

@@ -71,9 +71,8 @@ final class AppendedFiles {
         return true;
     }
 
-    /** The files that a restore adds were in the table before. */
     private static boolean onlyAdds(CommitInfo commit) {
-        return commit.dataChange() && !commit.endsRows() && !commit.operation().equals("restore");
+ return commit.dataChange() && commit.onlyAppends();
     }
 
     /** An add of a live path replaces its entry, as to renew its statistics, and appends nothing. */
@@ -85,8 +84,9 @@ final class AppendedFiles {
         return replaced;
     }
 
-    private boolean keepsRows(CommitInfo commit, Map<String, DataFile> replaced) {
-        for (long seen = 0; !replaced.isEmpty() && seen < commit.added(); ) {
+    /** The log tells that itself, but for the commits of earlier releases. */
+private boolean keepsRows(CommitInfo commit, Map<String, DataFile> replaced) {
+        for (long seen = 0; commit.effect() == null && !replaced.isEmpty() && seen < commit.added(); ) {
             for (DataFile add : commits.adds(commit, seen, commit.added() - seen)) {
                 seen++;
                 DataFile old = replaced.getOrDefault(add.path(), add);

@@ -29,7 +29,7 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
     /** Each costs two plans. */
     private static final int MOST_STRETCHES_TO_COMPARE = 100;
 
-    private static final Set<String> READ_FIRST = Set.of("merge", "update", "overwrite", "restore");
+    
 
     record Stretch(long before, long last) {}
 
@@ -59,11 +59,10 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
     }
 
     static boolean isAppend(CommitInfo commit) {
-        return !commit.endsRows() && !READ_FIRST.contains(commit.operation());
+        return commit.onlyAppends() && !commit.guarded();
     }
 
-    static boolean isInsertAfterReading(CommitInfo commit) {
-        return commit.added() > 0 && READ_FIRST.contains(commit.operation());
+    static boolean isInsertAfterReading(CommitInfo commit, TableRef table) { return commit.added() > 0 && !isAppend(commit) && !Deletions.onlyDeletes(commit, table);
     }
 
     boolean isEmpty() {

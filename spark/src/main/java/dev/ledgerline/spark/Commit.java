@@ -115,7 +115,7 @@ record Commit(
             if (options.app() == null) {
                 memory.committed(
                         result.version(),
-                        effect.inserts(),
+                        effect,
                         change.removeCount() > 0 || effect.marks() != Effect.Marks.NONE,
                         tookRowsFromProgram);
             }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class EarlierRows {
     private static final List<Source.Untraced> ANY_COLLECTED =
             List.of(new Source.Untraced(Source.Way.DRIVER, Long.MAX_VALUE));
-    private static final Set<String> ROUNDS = Set.of("overwrite", "merge");
+    
 
     /** At the version whose files the statement replaces. */
     private final TableRef table;
@@ -113,7 +113,7 @@ final class EarlierRows {
     void requireNoMerges() {
         for (TableMemory.Held held : looks) {
             if (!held.isAppendedAfter) {
-                require(held, commit -> !isOwn(commit) && Changes.isInsertAfterReading(commit));
+                require(held, commit -> !isOwn(commit) && Changes.isInsertAfterReading(commit, table));
             }
         }
         looks.forEach(held -> held.isAppendedAfter = true);
@@ -200,7 +200,7 @@ final class EarlierRows {
         Changes changes = Changes.since(
                 held.unrevisedUntil,
                 table,
-                commit -> isOwn(commit) && !commit.operation().equals("overwrite"));
+                commit -> isOwn(commit) && !memory.isOwn(commit.version(), Effect.OVERWRITE));
         if (changes.isEmpty()) {
             held.unrevisedUntil = Math.max(held.unrevisedUntil, table.version());
         }
@@ -272,8 +272,8 @@ final class EarlierRows {
     }
 
     /** A loop of overwrites or merges must pass its earlier rounds. */
-    private static boolean isRound(CommitInfo own, TableMemory.Held held) {
-        return held.isUsed && ROUNDS.contains(own.operation());
+    private boolean isRound(CommitInfo own, TableMemory.Held held) {
+        return held.isUsed && (memory.isOwn(own.version(), Effect.OVERWRITE) || memory.isOwn(own.version(), Effect.MERGE));
     }
 
     /** What passes these passes the later ones, of which a job that polls has many. */

@@ -37,6 +37,8 @@ record Effect(
     private static final int LONGEST_STATED_CONDITION_BYTES = 1500;
 
     private static final String APPEND = "append";
+static final String MERGE = "merge";
+static final String OVERWRITE = "overwrite";
 
     static Effect append() {
         return new Effect(APPEND, null, PartitionFilter.ALL, true, null, false, "", null, Marks.NONE);
@@ -53,7 +55,7 @@ record Effect(
 
     /** An append that has read its table is a merge to other writers. */
     Effect alsoReading(Read more) {
-        String name = operation.equals(APPEND) ? "merge" : operation;
+        String name = operation.equals(APPEND) ? MERGE : operation;
         Read all = read == null ? more : read.and(more);
         return new Effect(name, replaced, partitions, inserts, all, isSerializable, remedy, kept, marks);
     }

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -91,7 +92,8 @@ final class TableMemory {
     private final Roaring64NavigableMap ownVersions = new Roaring64NavigableMap();
     private final Roaring64NavigableMap ownInserts = new Roaring64NavigableMap();
     private final Roaring64NavigableMap ownFromProgram = new Roaring64NavigableMap();
-    private long lastOwn;
+    private final Map<String, Roaring64NavigableMap> ownByStatement = new HashMap<>();
+private long lastOwn;
     private long lastOwnInsert;
     private long lastOwnRemoval;
 
@@ -208,13 +210,14 @@ final class TableMemory {
         return alone ? commits.writeLock() : commits.readLock();
     }
 
-    synchronized void committed(long version, boolean inserts, boolean removes, boolean tookRowsFromProgram) {
+    synchronized void committed(long version, Effect effect, boolean removes, boolean tookRowsFromProgram) {
+ownByStatement.computeIfAbsent(effect.operation(), unused -> new Roaring64NavigableMap()).addLong(version);
         ownVersions.addLong(version);
         if (tookRowsFromProgram) {
             ownFromProgram.addLong(version);
         }
         lastOwn = Math.max(lastOwn, version);
-        if (inserts) {
+        if (effect.inserts()) {
             ownInserts.addLong(version);
             lastOwnInsert = Math.max(lastOwnInsert, version);
         }
@@ -232,7 +235,12 @@ final class TableMemory {
         return ownVersions.contains(version) && !ownFromProgram.contains(version);
     }
 
-    synchronized boolean isOwnInsert(long version) {
+    synchronized boolean isOwn(long version, String statement) {
+Roaring64NavigableMap versions = ownByStatement.get(statement);
+return versions != null && versions.contains(version);
+}
+
+synchronized boolean isOwnInsert(long version) {
         return ownInserts.contains(version);
     }
 

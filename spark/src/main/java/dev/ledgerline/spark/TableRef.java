@@ -1,5 +1,9 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.Split;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import java.io.Serializable;
 
@@ -40,5 +44,12 @@ record TableRef(
 
     TableRef at(long otherVersion) {
         return new TableRef(cluster, name, id, location, logLocation, otherVersion, isTimeTravel);
+    }
+
+    /** That of a live file, with its statistics. */
+    DataFile entryOf(String path) {
+        try (Plan plan = client().plan(PlanRequest.ALL.withStats(true), version, new Split(path, path + "\1"))) {
+            return plan.toList().get(0);
+        }
     }
 }

@@ -72,7 +72,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         }
         earlier.requireComplete(files).letThrough();
         return checked(
-                Effect.replacing("overwrite", files, PartitionFilter.of(predicates, table.layout()), true), read);
+                Effect.replacing(Effect.OVERWRITE, files, PartitionFilter.of(predicates, table.layout()), true), read);
     }
 
     /** A DELETE of whole files. */

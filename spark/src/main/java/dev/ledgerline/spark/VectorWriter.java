@@ -52,7 +52,7 @@ record VectorWriter(TaskWriters writers, WholeRows readers) implements Serializa
         try (TaskWriter rest = new TaskWriter(writers)) {
             while (files.hasNext()) {
                 Tuple2<String, RoaringBitmap> lost = files.next();
-                DataFile file = entryOf(lost._1());
+                DataFile file = writers.table().entryOf(lost._1());
                 RoaringBitmap all = RoaringBitmap.or(lost._2(), DeletedRows.of(file.deletionVector()));
                 DeletionVector vector = vectorOf(file, all);
                 if (vector == null) {
@@ -85,14 +85,6 @@ record VectorWriter(TaskWriters writers, WholeRows readers) implements Serializa
                 Objects.requireNonNullElse(file.root(), writers.table().location()));
         StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
         return footer != null && footer.records() == stated ? vector : null;
-    }
-
-    private DataFile entryOf(String path) {
-        TableRef table = writers.table();
-        try (Plan plan =
-                table.client().plan(PlanRequest.ALL.withStats(true), table.version(), new Split(path, path + "\1"))) {
-            return plan.toList().get(0);
-        }
     }
 
     private void copyOthers(DataFile file, RoaringBitmap deleted, TaskWriter target) throws IOException {

@@ -1,5 +1,11 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static dev.ledgerline.spark.Jobs.assertRefused;
 import static dev.ledgerline.spark.Jobs.runOnceItSaysThatItsRowsArePlainValues;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
@@ -159,6 +165,22 @@ class KeptListsTest extends OnSpark {
         assertThat(ids(table)).doesNotContain(9);
         mergeOutside(table, 9, "z");
         assertThat(ids(table)).contains(9);
+
+        assertRefused(table, () -> newRow(table).write().insertInto(table));
+    }
+
+    @Test
+    void norAfterAnothersRewriteThatBringsItUnderTheLabelOfADelete() throws Exception {
+        String table = newTable();
+        var other = Jobs.clientOf(table);
+        assertThat(ids(table)).doesNotContain(9);
+        appendOutside(table, 9, "a");
+        DataFile nine = other.plan(PlanRequest.where("id = 9").withStats(true)).toList().get(0);
+        Path folder = Path.of(other.describe().location());
+        Files.copy(folder.resolve(nine.path()), folder.resolve("nine.parquet"));
+        other.commit(
+                Actions.of(List.of(DataFile.of("nine.parquet", nine.size()).withPartitionValues(nine.partitionValues()).withStats(nine.stats())), paths(other.name(), "part = 'a'")),
+                CommitOptions.NONE.withReadVersion(2L).withOperation("delete"));
 
         assertRefused(table, () -> newRow(table).write().insertInto(table));
     }

@@ -183,6 +183,20 @@ class ReadStreamTest extends OnSpark {
     }
 
     @Test
+    void rowsThatComeBackAreNoAppendUnderAnyLabel() throws Exception {
+        Follower stream = create("revived", "1").with("startingVersion", 1).with("skipChangeCommits", true);
+        TableClient table = client.table("revived");
+        List<DataFile> first = table.plan(PlanRequest.ALL).toList();
+        sql("TRUNCATE TABLE ledger.revived");
+        table.restore(1, CommitOptions.NONE.withOperation("undo"));
+        sql("TRUNCATE TABLE ledger.revived");
+        table.commit(Actions.of(first, List.of()));
+        table.commit(Actions.of(List.of(copy(table, first.get(0), "new.parquet", 2)), List.of()), CommitOptions.NONE.withOperation("restore"));
+
+        assertThat(stream.run()).containsExactly(1L, 2L);
+    }
+
+    @Test
     void aNewColumnStopsTheStreamAndARestartLosesNoRow() throws Exception {
         create("widening", "1");
         sql("CREATE TABLE ledger.widened (id BIGINT, note STRING, kg INT, file STRING)");
