@@ -8,7 +8,7 @@ Fixed. Breaks G1 and G2.
 
 **Cause.** Rows were compared as bytes, and Java's Parquet writer stores every NaN in one form.
 
-**Fix.** `OneNaN` gives all NaNs the same bits before the comparison, at any depth. The two zeros still differ.
+**Fix.** `RowDifference` gives all NaNs the same bits before the comparison, at any depth. The two zeros still differ.
 
 **Test.** `ExactValuesTest.toTheFeedAllNaNsAreEqualAndTheTwoZerosDiffer`.
 

@@ -1,8 +1,11 @@
 """The feed of changed rows."""
 
+import json
 import tempfile
+import urllib.request
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import rig
 
 import ledgerline
@@ -50,3 +53,21 @@ class ChangedRowsTest(rig.Cluster):
         first = table.append(rows)
         self.command("update", table.name, "--set", "kg = abs(kg)", "--where", "true")
         self.assertEqual(table.changed_rows(first).read_all()["id"].to_pylist(), [1, 1])
+
+    def test_a_merge_key_may_be_a_field(self) -> None:
+        before = pa.table({"box": [{"id": 1, "kg": 10}, {"id": 2, "kg": 20}]})
+        table = self.new_table(before.schema)
+        first = table.append(before)
+        (old,) = self.location(table).glob("*.parquet")
+        new = old.with_name("merged.parquet")
+        pq.write_table(pa.table({"box": [{"id": 1, "kg": 11}, {"id": 3, "kg": 30}]}), new)
+        actions = [{"remove": {"path": old.name}}, {"add": {"path": new.name, "size": new.stat().st_size}}]
+        url = f"{self.url}/v1/tables/{table.name}/commits?readVersion={first}&mergeKey=box.id"
+        headers = {"Authorization": f"Bearer {rig.TOKENS['admin']}"}
+        body = "\n".join(map(json.dumps, actions)).encode()
+        urllib.request.urlopen(urllib.request.Request(url, body, headers)).close()
+
+        self.assertCountEqual(
+            [(row["box"]["kg"], row["_change_type"]) for row in table.changed_rows(first).read_all().to_pylist()],
+            [(10, "update_preimage"), (11, "update_postimage"), (20, "delete"), (30, "insert")],
+        )

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 
 from . import _data_file, _log
 from ._routes import TableRoutes
-from ._schema import arrow_schema, columns_of
+from ._schema import Column, arrow_schema, columns_of
 from .errors import BadRequestError
 from .records import Change, Commit, DataFile
 
@@ -84,14 +84,25 @@ class ChangedRows:
         with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
             return pa.concat_tables([self._schema.empty_table(), *threads.map(read, files)])
 
-    def _key_of(self, commit: Commit) -> list[str] | None:
+    def _key_of(self, commit: Commit) -> list[list[str]] | None:
         if commit.merge_key is None:
             return None
-        stated = {name.lower() for name in commit.merge_key}
         then = columns_of(self._routes.describe(commit.version))
-        stored = {column.physical_name for column in then if column.name.lower() in stated}
-        present = [column.name for column in self._columns if column.physical_name in stored]
-        return present if len(present) == len(stated) else None
+        paths = [_present_path(name.lower(), then, self._columns) for name in commit.merge_key]
+        return paths if all(paths) else None
+
+
+def _present_path(name: str, then: list[Column], now: list[Column]) -> list[str]:
+    """A name that is no column's is a path with dots. Empty if it meant nothing, or what has been dropped."""
+    path = []
+    for step in [name] if any(column.name.lower() == name for column in then) else name.split("."):
+        stored = {column.physical_name: column for column in then if column.name.lower() == step}
+        present = next((column for column in now if column.physical_name in stored), None)
+        if present is None:
+            return []
+        path.append(present.name)
+        then, now = stored[present.physical_name].children, present.children if present.kind == "struct" else []
+    return path
 
 
 def _ends_any(commit: Commit) -> bool:
@@ -129,11 +140,16 @@ def _comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
     return pa.chunked_array([[repr(value) for value in chunk.to_pylist()] for chunk in column.chunks], pa.string())
 
 
-def _shares_key(rows: pa.Table, others: pa.Table, key: list[str] | None) -> pa.Array:
+def _shares_key(rows: pa.Table, others: pa.Table, key: list[list[str]] | None) -> pa.Array:
     if not key:
         return pa.repeat(key is not None and others.num_rows > 0, rows.num_rows)
-    theirs = {repr(values) for values in others.select(key).to_pylist()}
-    return pa.array([repr(values) in theirs for values in rows.select(key).to_pylist()], pa.bool_())
+    theirs = set(_keys_in(others, key))
+    return pa.array([values in theirs for values in _keys_in(rows, key)], pa.bool_())
+
+
+def _keys_in(rows: pa.Table, key: list[list[str]]) -> list[str]:
+    columns = [pc.struct_field(rows[name], fields) if fields else rows[name] for name, *fields in key]
+    return [repr(values) for values in zip(*(column.to_pylist() for column in columns), strict=True)]
 
 
 def _labelled(rows: pa.Table, types: pa.Array, commit: Commit) -> pa.Table:

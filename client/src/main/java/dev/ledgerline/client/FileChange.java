@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * out. The others of {@code before} were deleted, and those of {@code after} inserted.
  *
  * @param addsSoFar how many of the commit's adds this change and those before it cover
- * @param key a deleted and an inserted row that agree in these columns are an update. Null if none is
+ * @param key a deleted and an inserted row that agree in these columns, each a path through structs, are an update.
+ *     Null if none is
  */
 public record FileChange(
         CommitInfo commit,
         long addsSoFar,
         List<DataFile> before,
         List<DataFile> after,
-        @Nullable List<String> key) {
+        @Nullable List<List<String>> key) {
     public static final String TYPE = "_change_type";
     public static final String VERSION = "_commit_version";
     public static final String TIME = "_commit_timestamp";

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -149,17 +150,46 @@ public final class FileChanges implements Iterator<FileChange> {
         }
     }
 
-    private @Nullable List<String> keyOf(CommitInfo commit) {
+    private @Nullable List<List<String>> keyOf(CommitInfo commit) {
         List<String> stated = commit.mergeKey();
-        if (stated == null || stated.isEmpty()) {
-            return stated;
+        if (stated == null) {
+            return null;
         }
-        List<String> present = table.describe(At.version(commit.version())).schema().stream()
-                .filter(then -> stated.stream().anyMatch(then.name()::equalsIgnoreCase))
-                .flatMap(then ->
-                        columns.stream().filter(now -> now.physicalName().equals(then.physicalName())))
-                .map(Field::name)
+        List<Field> then = stated.isEmpty()
+                ? List.of()
+                : table.describe(At.version(commit.version())).schema();
+        List<List<String>> present = stated.stream()
+                .flatMap(name -> presentPath(name, then).stream())
                 .toList();
         return present.size() == stated.size() ? present : null;
+    }
+
+    /** A name that is no column's is a path with dots. Empty if it meant nothing, or what has been dropped. */
+    private Optional<List<String>> presentPath(String name, List<Field> columnsThen) {
+        boolean isColumn = columnsThen.stream().anyMatch(column -> column.name().equalsIgnoreCase(name));
+        List<String> path = new ArrayList<>();
+        List<Field> then = columnsThen;
+        List<Field> now = columns;
+        for (String step : isColumn ? new String[] {name} : name.split("\\.", -1)) {
+            Field meant = then.stream()
+                    .filter(field -> field.name().equalsIgnoreCase(step))
+                    .findFirst()
+                    .orElse(null);
+            Field present = now.stream()
+                    .filter(field -> meant != null && field.physicalName().equals(meant.physicalName()))
+                    .findFirst()
+                    .orElse(null);
+            if (meant == null || present == null) {
+                return Optional.empty();
+            }
+            path.add(present.name());
+            then = fieldsOf(meant);
+            now = fieldsOf(present);
+        }
+        return Optional.of(path);
+    }
+
+    private static List<Field> fieldsOf(Field column) {
+        return column.type() instanceof DataType.Struct struct ? struct.fields() : List.of();
     }
 }

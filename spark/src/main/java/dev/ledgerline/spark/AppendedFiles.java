@@ -72,7 +72,7 @@ final class AppendedFiles {
     }
 
     private static boolean onlyAdds(CommitInfo commit) {
- return commit.dataChange() && commit.onlyAppends();
+        return commit.dataChange() && commit.onlyAppends();
     }
 
     /** An add of a live path replaces its entry, as to renew its statistics, and appends nothing. */
@@ -85,7 +85,7 @@ final class AppendedFiles {
     }
 
     /** The log tells that itself, but for the commits of earlier releases. */
-private boolean keepsRows(CommitInfo commit, Map<String, DataFile> replaced) {
+    private boolean keepsRows(CommitInfo commit, Map<String, DataFile> replaced) {
         for (long seen = 0; commit.effect() == null && !replaced.isEmpty() && seen < commit.added(); ) {
             for (DataFile add : commits.adds(commit, seen, commit.added() - seen)) {
                 seen++;

@@ -17,7 +17,8 @@ record ChangeTask(TableRef table, List<Step> steps) implements InputPartition {
             long timeMillis,
             List<FilePart> before,
             List<FilePart> after,
-            @Nullable List<String> key) implements Serializable {
+            @Nullable List<List<String>> key)
+            implements Serializable {
         private long work() {
             return Stream.concat(before.stream(), after.stream())
                     .mapToLong(part -> part.bytes() + ListedFiles.OPENING_BYTES)

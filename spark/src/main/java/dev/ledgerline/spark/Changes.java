@@ -11,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,6 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
 
     /** Each costs two plans. */
     private static final int MOST_STRETCHES_TO_COMPARE = 100;
-
-    
 
     record Stretch(long before, long last) {}
 
@@ -62,7 +59,8 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
         return commit.onlyAppends() && !commit.guarded();
     }
 
-    static boolean isInsertAfterReading(CommitInfo commit, TableRef table) { return commit.added() > 0 && !isAppend(commit) && !Deletions.onlyDeletes(commit, table);
+    static boolean isInsertAfterReading(CommitInfo commit, TableRef table) {
+        return commit.added() > 0 && !isAppend(commit) && !Deletions.onlyDeletes(commit, table);
     }
 
     boolean isEmpty() {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.util.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,7 +151,7 @@ record Commit(
         return folded(onExecutors(groups, group -> new TableStore(target).fold(group.change())));
     }
 
-    /** The results come as bytes, for the same reason as in {@link Handle#toMessage}. */
+    /** The inputs go as bytes, since Kryo takes no records. So do the results, for the reason in {@link Handle#toMessage}. */
     private static <T> List<Change> onExecutors(List<T> inputs, Function<T, Handle> job) {
         if (inputs.isEmpty()) {
             return List.of();
@@ -158,8 +159,10 @@ record Commit(
         JavaSparkContext spark =
                 JavaSparkContext.fromSparkContext(SparkSession.active().sparkContext());
         return spark
-                .parallelize(inputs, inputs.size())
-                .map(input -> job.call(input).change().toBytes())
+                .parallelize(inputs.stream().map(Utils::serialize).toList(), inputs.size())
+                .map(input -> job.call(Utils.deserialize(input, Commit.class.getClassLoader()))
+                        .change()
+                        .toBytes())
                 .collect()
                 .stream()
                 .map(Change::fromBytes)

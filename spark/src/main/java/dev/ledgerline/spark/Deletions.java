@@ -1,16 +1,14 @@
 package dev.ledgerline.spark;
 
-import java.util.ArrayList;
-import dev.ledgerline.client.ActionSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.client.CommitReader;
+import dev.ledgerline.client.ActionSink;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.client.TableClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +17,7 @@ import java.util.stream.Collectors;
 /** Tells a delete from other rewrites by its entries: each partition that it writes to has fewer rows, within the old bounds. */
 final class Deletions {
     /** Each that has ended costs a request. */
-private static final int MOST_FILES = 500;
+    private static final int MOST_FILES = 500;
 
     private record Rows(JsonNode statistics, long deleted) {
         static Rows of(DataFile file) {
@@ -53,24 +51,35 @@ private static final int MOST_FILES = 500;
             @Override
             public void remove(String path, boolean dataChange) {}
         });
-        Map<Object, List<Rows>> before = byPartition(table.client().ended(commit.version()).toList().stream().map(file -> table.at(commit.version() - 1).entryOf(file.path())).toList());
+        Map<Object, List<Rows>> before = byPartition(table.client().ended(commit.version()).toList().stream()
+                .map(file -> table.at(commit.version() - 1).entryOf(file.path()))
+                .toList());
         return byPartition(added).entrySet().stream()
                 .allMatch(after -> isPartOf(after.getValue(), before.getOrDefault(after.getKey(), List.of())));
     }
 
     private static Map<Object, List<Rows>> byPartition(List<DataFile> files) {
-        return files.stream().collect(Collectors.groupingBy(DataFile::partitionValues, Collectors.mapping(Rows::of, Collectors.toList())));
+        return files.stream()
+                .collect(Collectors.groupingBy(
+                        DataFile::partitionValues, Collectors.mapping(Rows::of, Collectors.toList())));
     }
 
     private static boolean isPartOf(List<Rows> after, List<Rows> before) {
-        return after.stream().mapToLong(Rows::count).sum() < before.stream().mapToLong(Rows::count).sum()
-                && after.stream().allMatch(file -> file.statistics.has("numRecords")
-                        && isWithin(file, before, "minValues", -1) && isWithin(file, before, "maxValues", 1));
+        return after.stream().mapToLong(Rows::count).sum()
+                        < before.stream().mapToLong(Rows::count).sum()
+                && after.stream()
+                        .allMatch(file -> file.statistics.has("numRecords")
+                                && isWithin(file, before, "minValues", -1)
+                                && isWithin(file, before, "maxValues", 1));
     }
 
     private static boolean isWithin(Rows file, List<Rows> before, String side, int outwards) {
         return file.statistics.path(side).properties().stream().allMatch(bound -> before.stream()
-                .anyMatch(old -> outwards * compare(bound.getValue(), old.statistics.path(side).path(bound.getKey())) <= 0));
+                .anyMatch(old -> outwards
+                                * compare(
+                                        bound.getValue(),
+                                        old.statistics.path(side).path(bound.getKey()))
+                        <= 0));
     }
 
     /** Zero unless both are numbers, or both text. */

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class EarlierRows {
     private static final List<Source.Untraced> ANY_COLLECTED =
             List.of(new Source.Untraced(Source.Way.DRIVER, Long.MAX_VALUE));
-    
 
     /** At the version whose files the statement replaces. */
     private final TableRef table;
@@ -273,7 +272,8 @@ final class EarlierRows {
 
     /** A loop of overwrites or merges must pass its earlier rounds. */
     private boolean isRound(CommitInfo own, TableMemory.Held held) {
-        return held.isUsed && (memory.isOwn(own.version(), Effect.OVERWRITE) || memory.isOwn(own.version(), Effect.MERGE));
+        return held.isUsed
+                && (memory.isOwn(own.version(), Effect.OVERWRITE) || memory.isOwn(own.version(), Effect.MERGE));
     }
 
     /** What passes these passes the later ones, of which a job that polls has many. */

@@ -37,8 +37,8 @@ record Effect(
     private static final int LONGEST_STATED_CONDITION_BYTES = 1500;
 
     private static final String APPEND = "append";
-static final String MERGE = "merge";
-static final String OVERWRITE = "overwrite";
+    static final String MERGE = "merge";
+    static final String OVERWRITE = "overwrite";
 
     static Effect append() {
         return new Effect(APPEND, null, PartitionFilter.ALL, true, null, false, "", null, Marks.NONE);

@@ -2,6 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.MergeKey;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -9,6 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.AttributeSet;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,28 @@ final class MatchedColumns {
         }
         return (condition instanceof EqualTo || condition instanceof EqualNullSafe)
                         && !condition.references().subsetOf(target)
-                ? Trees.list(condition.references().intersect(target).toSeq()).stream()
-                        .map(Attribute::name)
+                ? usedIn(condition, target)
                 : Stream.empty();
+    }
+
+    private static Stream<String> usedIn(Expression value, AttributeSet target) {
+        return nameOf(value, target).map(Stream::of).orElseGet(() -> Trees.list(value.children()).stream()
+                .flatMap(part -> usedIn(part, target)));
+    }
+
+    /** That of a column of the target, or the dotted one of a field in it, unless that could be read otherwise. */
+    private static Optional<String> nameOf(Expression value, AttributeSet target) {
+        if (value instanceof GetStructField field) {
+            String name = field.childSchema().fields()[field.ordinal()].name();
+            boolean hasDots = name.contains(".")
+                    || value.references().exists(column -> column.name().contains("."));
+            return nameOf(field.child(), target)
+                    .map(parent -> parent + "." + name)
+                    .filter(path ->
+                            !hasDots && !target.exists(column -> column.name().equalsIgnoreCase(path)));
+        }
+        return value instanceof Attribute column && target.contains(column)
+                ? Optional.of(column.name())
+                : Optional.empty();
     }
 }

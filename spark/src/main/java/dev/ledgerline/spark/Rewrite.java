@@ -86,6 +86,17 @@ class Rewrite implements RowLevelOperation {
                 LogicalPlan plan = fixed.fix(statement.withCachedData().clone(), this);
                 LedgerlineTable loaded = table;
                 LedgerlineTable atVersion = version == loaded.ref().version() ? loaded : loaded.withFilesOf(version);
+                if (version > loaded.ref().version()
+                        && !atVersion
+                                .layoutInPlans()
+                                .schema()
+                                .equals(loaded.layout().schema())) {
+                    fixed.release();
+                    throw LedgerlineException.conflict(
+                            loaded.name()
+                                    + " has gained a column since this statement began, whose values it would lose. Nothing was written. Run it again.",
+                            version);
+                }
                 String keys = keysOf(statement, plan, atVersion);
                 table = keys == null ? atVersion : atVersion.withKeys(keys);
                 boolean moves = !table.equals(loaded);

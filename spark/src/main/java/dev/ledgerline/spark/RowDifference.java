@@ -8,11 +8,18 @@ import java.util.function.Function;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
+import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.connector.read.PartitionReader;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DoubleType;
+import org.apache.spark.sql.types.FloatType;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
+import scala.Option;
 
 /**
  * The rows that one side of a {@link FileChange} has more often than the other. One sort brings equal rows together, and
@@ -40,20 +47,28 @@ final class RowDifference implements PartitionReader<InternalRow> {
     /** @param before like {@code after}, gives {@link UnsafeRow}s, whose bytes are equal if their values are, but for NaN */
     RowDifference(
             StructType columns,
-            @Nullable List<String> key,
+            @Nullable List<List<String>> key,
             PartitionReader<InternalRow> before,
             PartitionReader<InternalRow> after) {
         this.before = before;
         this.after = after;
         this.columns = columns;
         this.hasUpdates = key != null;
-        UnsafeProjection inKey = UnsafeProjection.create(Trees.seq((key == null ? List.<String>of() : key)
-                .stream()
-                        .<Expression>map(name -> new BoundReference(
-                                columns.fieldIndex(name), columns.apply(name).dataType(), true))
-                        .toList()));
+        UnsafeProjection inKey = UnsafeProjection.create(Trees.seq(
+                key == null
+                        ? List.of()
+                        : key.stream().map(path -> valueAt(path, columns)).toList()));
         this.keyOf = whole -> inKey.apply(whole).copy().getBytes();
         this.row = new UnsafeRow(columns.size());
+    }
+
+    private static Expression valueAt(List<String> path, StructType columns) {
+        Expression value = new BoundReference(
+                columns.fieldIndex(path.get(0)), columns.apply(path.get(0)).dataType(), true);
+        for (String field : path.subList(1, path.size())) {
+            value = new GetStructField(value, ((StructType) value.dataType()).fieldIndex(field), Option.empty());
+        }
+        return value;
     }
 
     /** That of the current row. */
@@ -111,8 +126,25 @@ final class RowDifference implements PartitionReader<InternalRow> {
     private void count(PartitionReader<InternalRow> rows, int sign) throws IOException {
         while (rows.next()) {
             UnsafeRow values = (UnsafeRow) rows.get();
-            OneNaN.putInto(values, columns);
+            Scalars.visitFields(values, columns, RowDifference::unifyNaN);
             byRow.add(values.getBytes(), NO_ROW, sign);
+        }
+    }
+
+    /** In place, since nested values are views of their row. Spark's own normalization would also turn -0.0 into 0.0. */
+    private static void unifyNaN(SpecializedGetters holder, int place, DataType type) {
+        if (type instanceof DoubleType && Double.isNaN(holder.getDouble(place))) {
+            if (holder instanceof InternalRow fields) {
+                fields.setDouble(place, Double.NaN);
+            } else {
+                ((ArrayData) holder).setDouble(place, Double.NaN);
+            }
+        } else if (type instanceof FloatType && Float.isNaN(holder.getFloat(place))) {
+            if (holder instanceof InternalRow fields) {
+                fields.setFloat(place, Float.NaN);
+            } else {
+                ((ArrayData) holder).setFloat(place, Float.NaN);
+            }
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.ledgerline.spark;
 
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +93,7 @@ final class TableMemory {
     private final Roaring64NavigableMap ownInserts = new Roaring64NavigableMap();
     private final Roaring64NavigableMap ownFromProgram = new Roaring64NavigableMap();
     private final Map<String, Roaring64NavigableMap> ownByStatement = new HashMap<>();
-private long lastOwn;
+    private long lastOwn;
     private long lastOwnInsert;
     private long lastOwnRemoval;
 
@@ -211,7 +211,9 @@ private long lastOwn;
     }
 
     synchronized void committed(long version, Effect effect, boolean removes, boolean tookRowsFromProgram) {
-ownByStatement.computeIfAbsent(effect.operation(), unused -> new Roaring64NavigableMap()).addLong(version);
+        ownByStatement
+                .computeIfAbsent(effect.operation(), unused -> new Roaring64NavigableMap())
+                .addLong(version);
         ownVersions.addLong(version);
         if (tookRowsFromProgram) {
             ownFromProgram.addLong(version);
@@ -236,11 +238,11 @@ ownByStatement.computeIfAbsent(effect.operation(), unused -> new Roaring64Naviga
     }
 
     synchronized boolean isOwn(long version, String statement) {
-Roaring64NavigableMap versions = ownByStatement.get(statement);
-return versions != null && versions.contains(version);
-}
+        Roaring64NavigableMap versions = ownByStatement.get(statement);
+        return versions != null && versions.contains(version);
+    }
 
-synchronized boolean isOwnInsert(long version) {
+    synchronized boolean isOwnInsert(long version) {
         return ownInserts.contains(version);
     }
 

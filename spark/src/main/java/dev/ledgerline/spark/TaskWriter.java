@@ -50,6 +50,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final ColumnLookup columns;
     private final FooterStatistics footers;
     private final Conformance conformance;
+    private final List<TextCheck> texts;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
     /** Null if the table has no CHAR column. */
@@ -79,6 +80,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         this.columns = new ColumnLookup(table);
         this.footers = FooterStatistics.ofSparksFiles(table);
         this.conformance = new Conformance(table);
+        this.texts = TextCheck.of(schema);
         this.store = new TableStore(settings.table());
         this.partitionSchema = settings.layout().partitionSchema();
         List<Expression> keys = Stream.of(partitionSchema.fields())
@@ -105,6 +107,9 @@ final class TaskWriter implements DataWriter<InternalRow> {
         if (out == null || !key.equals(partition) || rows == settings.rowsPerFile()) {
             finishFile();
             out = startFile(key);
+        }
+        for (TextCheck text : texts) {
+            text.require(row);
         }
         withoutHidden.project(row);
         out.write(row.numFields() > withoutHidden.numFields() ? withoutHidden : row);

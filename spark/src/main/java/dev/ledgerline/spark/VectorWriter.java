@@ -2,10 +2,7 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.api.PlanRequest;
-import dev.ledgerline.api.Split;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.client.Plan;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.core.store.Store;

@@ -53,6 +53,23 @@ class ChangeFeedTest extends OnSpark {
     }
 
     @Test
+    void aMergesKeyMayBeAFieldOfAStruct() throws Exception {
+        sql(
+                "CREATE TABLE ledger.boxes AS SELECT id, struct(id, 10 kg) box FROM range(1, 3, 1, 1)",
+                "MERGE INTO ledger.boxes t USING (SELECT id FROM range(1, 4)) s ON t.box.id = s.id WHEN MATCHED AND s.id = 2 THEN DELETE"
+                        + " WHEN MATCHED THEN UPDATE SET box.kg = 20 WHEN NOT MATCHED THEN INSERT (id, box) VALUES (s.id, struct(s.id, 30 kg))",
+                "ALTER TABLE ledger.boxes RENAME COLUMN box.id TO number");
+
+        String[] changes = {"1 update_preimage 2", "1 update_postimage 2", "2 delete 2", "3 insert 2"};
+        assertThat(read("ledger.boxes", Map.of("startingVersion", "2"))).containsExactlyInAnyOrder(changes);
+        assertThat(product.output("changes", "boxes", "--from", "1", "--rows", "--format", "csv")
+                        .lines()
+                        .skip(1))
+                .map(line -> line.replaceFirst(",.*,(\\w+),2,.*", " $1 2"))
+                .containsExactlyInAnyOrder(changes);
+    }
+
+    @Test
     void aStreamGivesItsSnapshotAndThenEachChangeOnceAcrossACrash() throws Exception {
         sql("CREATE TABLE ledger.fed (id BIGINT, n INT)");
         sql("INSERT INTO ledger.fed SELECT id % 2, 0 FROM range(0, 3, 1, 1)");

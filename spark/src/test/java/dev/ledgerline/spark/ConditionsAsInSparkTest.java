@@ -97,4 +97,15 @@ class ConditionsAsInSparkTest extends OnSpark {
         assertThat(rows("SELECT rtrim(code) c FROM ledger.coded"))
                 .containsExactly("{\"c\":\"a\"}", "{\"c\":\"a\"}", "{\"c\":\"c\"}");
     }
+
+    @Test
+    void aColumnsNameMayHaveALineBreak() {
+        String name = "`Driver's\r\n(kg)`";
+        sql("CREATE TABLE ledger.headed AS SELECT id " + name + ", '\"\n' note FROM range(0, 2, 1, 1)");
+
+        sql("DELETE FROM ledger.headed WHERE note = '\"\n' AND " + name + " = 1");
+
+        assertThat(number("SELECT count(*) FROM ledger.headed WHERE " + name + " < 5"))
+                .isOne();
+    }
 }

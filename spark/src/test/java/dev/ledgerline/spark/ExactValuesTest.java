@@ -27,6 +27,7 @@ import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.spark.sql.Encoders;
@@ -355,8 +356,21 @@ class ExactValuesTest extends OnSpark {
     }
 
     @Test
-    void aStringThatIsNotUtf8SkipsNoRowGroup() {
-        sql("CREATE TABLE ledger.undecoded AS SELECT string(X'FF') s");
+    void textThatIsNotUtf8IsNotWritten() {
+        for (String value : List.of("string(X'FC')", "struct(map(1, array('a', NULL, string(X'FC'))))")) {
+            assertThatThrownBy(() -> sql("CREATE TABLE ledger.latin AS SELECT " + value + " town"))
+                    .hasStackTraceContaining("'town' holds text that is not UTF-8");
+        }
+    }
+
+    @Test
+    void aStringThatIsNotUtf8SkipsNoRowGroup() throws IOException {
+        sql("CREATE TABLE ledger.undecoded (s STRING)");
+        commit(
+                "undecoded",
+                "optional binary s (STRING);",
+                Map.of(),
+                row -> row.add("s", Binary.fromConstantByteArray(new byte[] {-1})));
 
         assertThat(number("SELECT count(*) FROM ledger.undecoded WHERE s = string(X'FF')"))
                 .isOne();

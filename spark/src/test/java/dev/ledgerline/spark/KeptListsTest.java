@@ -1,11 +1,5 @@
 package dev.ledgerline.spark;
 
-import dev.ledgerline.api.PlanRequest;
-import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.client.Actions;
-import dev.ledgerline.client.DataFile;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static dev.ledgerline.spark.Jobs.assertRefused;
 import static dev.ledgerline.spark.Jobs.runOnceItSaysThatItsRowsArePlainValues;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
@@ -17,7 +11,13 @@ import static dev.ledgerline.spark.UntracedRowsTest.newRow;
 import static dev.ledgerline.spark.UntracedRowsTest.overwrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
 import dev.ledgerline.spark.UntracedRowsTest.Trip;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
@@ -175,11 +175,16 @@ class KeptListsTest extends OnSpark {
         var other = Jobs.clientOf(table);
         assertThat(ids(table)).doesNotContain(9);
         appendOutside(table, 9, "a");
-        DataFile nine = other.plan(PlanRequest.where("id = 9").withStats(true)).toList().get(0);
+        DataFile nine =
+                other.plan(PlanRequest.where("id = 9").withStats(true)).toList().get(0);
         Path folder = Path.of(other.describe().location());
         Files.copy(folder.resolve(nine.path()), folder.resolve("nine.parquet"));
         other.commit(
-                Actions.of(List.of(DataFile.of("nine.parquet", nine.size()).withPartitionValues(nine.partitionValues()).withStats(nine.stats())), paths(other.name(), "part = 'a'")),
+                Actions.of(
+                        List.of(DataFile.of("nine.parquet", nine.size())
+                                .withPartitionValues(nine.partitionValues())
+                                .withStats(nine.stats())),
+                        paths(other.name(), "part = 'a'")),
                 CommitOptions.NONE.withReadVersion(2L).withOperation("delete"));
 
         assertRefused(table, () -> newRow(table).write().insertInto(table));

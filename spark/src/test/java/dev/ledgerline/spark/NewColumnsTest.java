@@ -138,6 +138,19 @@ class NewColumnsTest extends OnSpark {
     }
 
     @Test
+    void aRewriteThatMovesToANewerVersionErasesNoColumnOfIt() throws Exception {
+        sql(
+                "CREATE TABLE ledger.regained (id INT, note STRING) TBLPROPERTIES (upkeep = 'auto')",
+                "ALTER TABLE ledger.regained DROP COLUMN note");
+        var update = analyzed("UPDATE ledger.regained SET id = 2");
+        sql("ALTER TABLE ledger.regained ADD COLUMN note STRING", "INSERT INTO ledger.regained VALUES (1, 'fragile')");
+
+        assertThatThrownBy(update::assertCommandExecuted).hasStackTraceContaining("has gained a column");
+
+        assertThat(number("SELECT count(note) FROM ledger.regained")).isOne();
+    }
+
+    @Test
     void anAppendWithAnUnknownColumnOrFieldIsRefusedDespiteMergeSchema() {
         sql("CREATE TABLE ledger.closed (id INT, box STRUCT<w: INT>)");
 

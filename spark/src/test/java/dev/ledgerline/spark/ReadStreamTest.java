@@ -191,7 +191,9 @@ class ReadStreamTest extends OnSpark {
         table.restore(1, CommitOptions.NONE.withOperation("undo"));
         sql("TRUNCATE TABLE ledger.revived");
         table.commit(Actions.of(first, List.of()));
-        table.commit(Actions.of(List.of(copy(table, first.get(0), "new.parquet", 2)), List.of()), CommitOptions.NONE.withOperation("restore"));
+        table.commit(
+                Actions.of(List.of(copy(table, first.get(0), "new.parquet", 2)), List.of()),
+                CommitOptions.NONE.withOperation("restore"));
 
         assertThat(stream.run()).containsExactly(1L, 2L);
     }

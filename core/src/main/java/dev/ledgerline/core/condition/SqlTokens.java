@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.Token;
@@ -31,10 +32,12 @@ import net.sf.jsqlparser.parser.Token;
  * the keywords that stand for columns.
  */
 final class SqlTokens {
-    // JSqlParser reads \'' as the end of a string and splits quoted names at dots. Unpaired surrogates stand in for
-    // the two signs meanwhile: no text that came as UTF-8 holds one.
-    private static final char BACKSLASH_STAND_IN = '\uD800';
-    private static final char DOT_STAND_IN = '\uD801';
+    // JSqlParser reads \'' as the end of a string, splits quoted names at dots and takes no line break in one. Unpaired
+    // surrogates stand in for these signs meanwhile: no text that came as UTF-8 holds one.
+    private static final String SIGNS = "\\.\n\r";
+    private static final char FIRST_STAND_IN = '\uD800';
+    private static final Pattern COMMENT_STRING_OR_NAME =
+            Pattern.compile("--[^\\n\\r]*+|/\\*.*?(?:\\*/|\\z)|'[^']*+'|(\"[^\"]*+\"|`[^`]*+`)", Pattern.DOTALL);
 
     /** These open constructs that no condition needs, and that nest without parentheses. */
     private static final Set<String> REFUSED = Set.of("case", "select", "[", "{", "?", ";");
@@ -60,17 +63,27 @@ final class SqlTokens {
     }
 
     static String disguise(String sql) {
-        return sql.replace('\\', BACKSLASH_STAND_IN);
+        return COMMENT_STRING_OR_NAME
+                .matcher(hidden(sql, '\\'))
+                .replaceAll(part -> Matcher.quoteReplacement(
+                        part.group(1) == null ? part.group() : hidden(hidden(part.group(), '\n'), '\r')));
+    }
+
+    private static String hidden(String text, char sign) {
+        return text.replace(sign, (char) (FIRST_STAND_IN + SIGNS.indexOf(sign)));
     }
 
     static String reveal(String text) {
-        if (text.indexOf(BACKSLASH_STAND_IN) < 0 && text.indexOf(DOT_STAND_IN) < 0) {
+        if (text.codePoints().noneMatch(SqlTokens::isStandIn)) {
             return text;
         }
         StringBuilder plain = new StringBuilder();
-        text.codePoints()
-                .forEach(c -> plain.appendCodePoint(c == BACKSLASH_STAND_IN ? '\\' : c == DOT_STAND_IN ? '.' : c));
+        text.codePoints().forEach(c -> plain.appendCodePoint(isStandIn(c) ? SIGNS.charAt(c - FIRST_STAND_IN) : c));
         return plain.toString();
+    }
+
+    private static boolean isStandIn(int codePoint) {
+        return codePoint >= FIRST_STAND_IN && codePoint < FIRST_STAND_IN + SIGNS.length();
     }
 
     /** The text between a token's quotes, in which a doubled quote is one. */
@@ -103,7 +116,7 @@ final class SqlTokens {
             if (token.kind == K_IN && after(token).kind == OPENING_BRACKET) {
                 takenValues.add(takeValues(token.next));
             } else if (token.kind == S_QUOTED_IDENTIFIER) {
-                token.image = token.image.replace('.', DOT_STAND_IN);
+                token.image = hidden(token.image, '.');
             } else if (token.kind != S_IDENTIFIER && REFUSED.contains(text)) {
                 throw SqlReader.unsupported(token.image);
             }

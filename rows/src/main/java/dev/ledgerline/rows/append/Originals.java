@@ -33,7 +33,7 @@ final class Originals {
 
     private static final Pattern MODERN = Pattern.compile("(19|2\\d)\\d\\d-\\d\\d-\\d\\d(T.*)?");
 
-    /** A condition cannot name a column with a line break. */
+    /** An older coordinator takes no condition on a column whose name has a line break. */
     private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
     private Originals() {}

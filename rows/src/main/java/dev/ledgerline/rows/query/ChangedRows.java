@@ -146,17 +146,25 @@ public final class ChangedRows {
         String rows =
                 "SELECT *, ledgerline$gain > 0 AS %s, unnest(range(abs(ledgerline$gain))) AS ledgerline$copy FROM (%s)"
                         .formatted(IS_AFTER, gains);
-        List<String> key = change.key();
+        List<List<String>> key = change.key();
         String isUpdate = key == null
                 ? "false"
                 : "min(%1$s) OVER (%2$s) <> max(%1$s) OVER (%2$s)"
-                        .formatted(IS_AFTER, key.isEmpty() ? "" : "PARTITION BY " + Sql.list(key, Sql::name));
+                        .formatted(
+                                IS_AFTER, key.isEmpty() ? "" : "PARTITION BY " + Sql.list(key, ChangedRows::valueAt));
         return labelled(
                 "if(%s, %s, %s)".formatted(isUpdate, type(true), type(false)),
                 String.valueOf(change.commit().version()),
                 Sql.text(change.commit().time().toString()),
                 IS_AFTER,
                 rows);
+    }
+
+    private static String valueAt(List<String> path) {
+        return path.stream()
+                .map(Sql::name)
+                .reduce((struct, field) -> "(" + struct + ")." + field)
+                .orElseThrow();
     }
 
     /** What two values share if they are the same. In SQL the two zeros are equal, and in text two NaNs may differ. */

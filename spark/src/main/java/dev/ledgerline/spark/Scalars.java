@@ -1,0 +1,46 @@
+package dev.ledgerline.spark;
+
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
+import org.apache.spark.sql.catalyst.util.ArrayData;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructType;
+
+/** Goes through the scalars in a value that are not null, at any depth of structs, arrays and maps. */
+final class Scalars {
+    interface Visitor {
+        /** The holder is a row or an array. */
+        void visit(SpecializedGetters holder, int place, DataType type);
+    }
+
+    private Scalars() {}
+
+    static void visit(SpecializedGetters holder, int place, DataType type, Visitor visitor) {
+        if (holder.isNullAt(place)) {
+            return;
+        } else if (type instanceof StructType struct) {
+            visitFields(holder.getStruct(place, struct.size()), struct, visitor);
+        } else if (type instanceof ArrayType array) {
+            visitElements(holder.getArray(place), array.elementType(), visitor);
+        } else if (type instanceof MapType map) {
+            visitElements(holder.getMap(place).keyArray(), map.keyType(), visitor);
+            visitElements(holder.getMap(place).valueArray(), map.valueType(), visitor);
+        } else {
+            visitor.visit(holder, place, type);
+        }
+    }
+
+    static void visitFields(InternalRow row, StructType fields, Visitor visitor) {
+        for (int i = 0; i < fields.size(); i++) {
+            visit(row, i, fields.fields()[i].dataType(), visitor);
+        }
+    }
+
+    private static void visitElements(ArrayData array, DataType type, Visitor visitor) {
+        for (int i = 0; i < array.numElements(); i++) {
+            visit(array, i, type, visitor);
+        }
+    }
+}
