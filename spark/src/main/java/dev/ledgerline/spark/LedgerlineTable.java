@@ -232,6 +232,8 @@ final class LedgerlineTable
      */
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+        // Spark itself would fail on most views, with an internal error.
+        DeleteTarget.requireWhole(this);
 
         if (isTarget() && !isMoved && insertOnlyMerge == null) {
             insertOnlyMerge = RunningStatement.find()
@@ -246,11 +248,13 @@ final class LedgerlineTable
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+        requirePresent();
         return new LedgerlineWrite(this, info, Transaction::append);
     }
 
     @Override
     public RowLevelOperationBuilder newRowLevelOperationBuilder(RowLevelOperationInfo info) {
+        requirePresent();
         // Spark loads a target as if to read it when it has added columns, or reaches it through a view.
         markTarget();
         Replanning.install();
@@ -266,12 +270,21 @@ final class LedgerlineTable
 
     @Override
     public void deleteWhere(Predicate[] predicates) {
+        requirePresent();
+        DeleteTarget.requireWhole(this);
         long held = Holds.take(this);
         LedgerlineTable target = held == ref.version() ? this : withFilesOf(held);
         Transaction transaction = Transaction.on(target, CaseInsensitiveStringMap.empty());
         Effect effect = transaction.remove(predicates);
         if (!new Commit(target.ref, effect, List.of()).apply(CommitOptions.NONE)) {
             transaction.requireStatedVersion(effect);
+        }
+    }
+
+    private void requirePresent() {
+        if (ref.isTimeTravel()) {
+            throw LedgerlineException.badRequest("This is a view of version " + ref.version() + " of " + name()
+                    + ", which cannot be changed. Nothing was written. Name the table itself.");
         }
     }
 }

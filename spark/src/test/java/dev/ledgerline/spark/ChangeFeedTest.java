@@ -57,7 +57,7 @@ class ChangeFeedTest extends OnSpark {
         sql(
                 "CREATE TABLE ledger.boxes AS SELECT id, struct(id, 10 kg) box FROM range(1, 3, 1, 1)",
                 "MERGE INTO ledger.boxes t USING (SELECT id FROM range(1, 4)) s ON t.box.id = s.id WHEN MATCHED AND s.id = 2 THEN DELETE"
-                        + " WHEN MATCHED THEN UPDATE SET box.kg = 20 WHEN NOT MATCHED THEN INSERT (id, box) VALUES (s.id, struct(s.id, 30 kg))",
+                        + " WHEN MATCHED THEN UPDATE SET box = struct(s.id, 20 kg) WHEN NOT MATCHED THEN INSERT (id, box) VALUES (s.id, struct(s.id, 30 kg))",
                 "ALTER TABLE ledger.boxes RENAME COLUMN box.id TO number");
 
         String[] changes = {"1 update_preimage 2", "1 update_postimage 2", "2 delete 2", "3 insert 2"};

@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -28,6 +29,43 @@ class WholeFilesTest extends OnSpark {
 
             assertThat(number("SELECT count(*) FROM ledger.emptied")).isZero();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM %s WHERE part = 'a'",
+                "SELECT * FROM %s WHERE id = 1",
+                "SELECT id, string(id) part FROM %s",
+                "SELECT * FROM %s LIMIT 1",
+                "SELECT * FROM %s VERSION AS OF 1"
+            })
+    void aDeleteThroughAViewOfOtherRowsOrValuesIsRefused(String query) {
+        String table = newTable();
+        sql("CREATE OR REPLACE TEMP VIEW some_text AS " + query.formatted(table));
+        spark.sql(query.formatted(table)).createOrReplaceTempView("some_frame");
+
+        for (String delete : List.of(
+                "DELETE FROM some_text",
+                "DELETE FROM some_frame",
+                "WITH chosen AS (" + query.formatted(table) + ") DELETE FROM chosen")) {
+            assertThatThrownBy(() -> sql(delete + " WHERE part <> 'c'"))
+                    .hasStackTraceContaining("Name the table itself");
+        }
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    void aViewOfAllPresentRowsMayStandForItsTable() {
+        String table = newTable();
+        sql("CREATE OR REPLACE TEMP VIEW all_rows AS SELECT id + 1 next, part FROM " + table);
+        spark.read().option("versionAsOf", 1).table(table).createOrReplaceTempView("old_rows");
+
+        sql("DELETE FROM all_rows WHERE part <> 'c'");
+
+        assertThatThrownBy(() -> sql("INSERT OVERWRITE old_rows VALUES (0, 'z')"))
+                .hasStackTraceContaining("view of version 1");
+        assertThat(ids(table)).containsExactly(3);
     }
 
     @Test
