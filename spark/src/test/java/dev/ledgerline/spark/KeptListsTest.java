@@ -174,18 +174,22 @@ class KeptListsTest extends OnSpark {
         String table = newTable();
         var other = Jobs.clientOf(table);
         assertThat(ids(table)).doesNotContain(9);
-        appendOutside(table, 9, "a");
-        DataFile nine =
-                other.plan(PlanRequest.where("id = 9").withStats(true)).toList().get(0);
-        Path folder = Path.of(other.describe().location());
-        Files.copy(folder.resolve(nine.path()), folder.resolve("nine.parquet"));
+        String donor = newTable();
+        appendOutside(donor, 9, "a");
+        DataFile nine = Jobs.clientOf(donor)
+                .plan(PlanRequest.where("id = 9").withStats(true))
+                .toList()
+                .get(0);
+        Files.copy(
+                Path.of(Jobs.clientOf(donor).describe().location(), nine.path()),
+                Path.of(other.describe().location(), "nine.parquet"));
         other.commit(
                 Actions.of(
                         List.of(DataFile.of("nine.parquet", nine.size())
                                 .withPartitionValues(nine.partitionValues())
                                 .withStats(nine.stats())),
                         paths(other.name(), "part = 'a'")),
-                CommitOptions.NONE.withReadVersion(2L).withOperation("delete"));
+                CommitOptions.NONE.withReadVersion(1L).withOperation("delete"));
 
         assertRefused(table, () -> newRow(table).write().insertInto(table));
     }
