@@ -10,7 +10,7 @@ Fixed. Breaks E2.
 **Cause.** Spark deletes from whatever it can optimize into one scan. The connector took over the view's partition filter, and dropped its projection, so that a bare scan was left.
 
 **Fix.** `DeleteTarget` looks at the statement as it was analysed, and accepts only all rows of the table with the tested columns unchanged. The table itself calls it, so it needs no extension.
-A table that was loaded by time travel takes no write.
+A table that was loaded by time travel takes no write. Spark itself refuses `UPDATE` and `MERGE` on a view.
 
 **Test.** `WholeFilesTest.aDeleteThroughAViewOfOtherRowsOrValuesIsRefused` and `aViewOfAllPresentRowsMayStandForItsTable`.
 

@@ -52,6 +52,11 @@ class WholeFilesTest extends OnSpark {
             assertThatThrownBy(() -> sql(delete + " WHERE part <> 'c'"))
                     .hasStackTraceContaining("Name the table itself");
         }
+        for (String change : List.of(
+                "UPDATE some_text SET part = 'z'",
+                "MERGE INTO some_frame USING (SELECT 1) ON true WHEN MATCHED THEN DELETE")) {
+            assertThatThrownBy(() -> sql(change)).hasMessageContaining("support");
+        }
         assertThat(ids(table)).containsExactly(1, 3, 7, 7);
     }
 
