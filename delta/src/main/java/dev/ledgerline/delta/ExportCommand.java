@@ -49,20 +49,7 @@ public final class ExportCommand implements Callable<Integer> {
         }
         System.out.printf(
                 "Exported version %d of %s to %s: %,d files.%n", result.version(), table, target, result.files());
-        if (result.misleadingPath() != null) {
-            System.err.println(
-                    "The path " + result.misleadingPath()
-                            + " does not give its file's partition values, so Polars would"
-                            + " misread it. The log therefore uses column mapping, which Spark and Delta Kernel read, and Polars and"
-                            + " delta-rs refuse. For those two, copy the rows of such files with 'ledgerline append', and remove the files.");
-        }
-        if (result.respelledPath() != null) {
-            System.err.println(
-                    "The path " + result.respelledPath() + " has a space or a colon, so delta-rs could not remove"
-                            + " its file. The log therefore has the writer feature domainMetadata: delta-rs reads it and refuses to"
-                            + " write, and Spark does both. To write with delta-rs, first copy the rows of such files with"
-                            + " 'ledgerline append', and remove the files.");
-        }
+        result.notices().forEach(System.err::println);
         return 0;
     }
 }

@@ -20,11 +20,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -35,6 +37,7 @@ final class Workspace implements AutoCloseable {
     private final TestResources test = TestResources.create(100 << 20);
     private final Path folder;
     private final Store store;
+    private List<String> notices = List.of();
 
     Workspace(Path folder) {
         this.folder = folder;
@@ -50,7 +53,11 @@ final class Workspace implements AutoCloseable {
     }
 
     DeltaImport.Result importFrom(Path delta, ZoneId writerZone) {
-        return DeltaImport.run(Stores.open(delta.toString()), writerZone, store, TABLE, test.resources(), count -> {});
+        return importFrom(delta, writerZone, count -> {});
+    }
+
+    DeltaImport.Result importFrom(Path delta, ZoneId writerZone, LongConsumer progress) {
+        return DeltaImport.run(Stores.open(delta.toString()), writerZone, store, TABLE, test.resources(), progress);
     }
 
     StatisticsRepair.Result mendStatistics(Path delta) {
@@ -62,8 +69,14 @@ final class Workspace implements AutoCloseable {
     }
 
     Path export(At at, Path target) {
-        DeltaExport.run(store, TABLE, at, Stores.open(target.toString()), test.resources(), count -> {});
+        notices = DeltaExport.run(store, TABLE, at, Stores.open(target.toString()), test.resources(), count -> {})
+                .notices();
         return target;
+    }
+
+    /** Those of the last export. */
+    List<String> notices() {
+        return notices;
     }
 
     <T> T withLedger(Function<Ledger, T> work) {

@@ -1,7 +1,6 @@
 package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -81,8 +80,8 @@ public final class Conformance {
         }
         FileColumn root = FileColumn.of(footer.schema());
         ColumnLookup.Gaps gaps = columns.gaps(root, hazards.of(footer));
-        DataType stored = new DataType.Struct(footer.columns().orElseThrow().fields());
-        Optional<String> misfit = unknownField(stored, new DataType.Struct(table.schema()))
+        Optional<String> misfit = StoredTypes.unknownField(
+                        footer.columns().orElseThrow().fields(), table.schema())
                 .map(name -> "has a column '" + name + "', which the table lacks or stores under another name")
                 .or(() -> columns.misreading(root))
                 .or(() -> gaps.hazards().stream().map(Hazard::problem).findFirst());
@@ -90,29 +89,6 @@ public final class Conformance {
                 new Verdict(footer, misfit, root.hasIds() && gaps.absent().isEmpty());
         last = verdict;
         return verdict;
-    }
-
-    private static Optional<String> unknownField(DataType stored, DataType wanted) {
-        if (stored instanceof DataType.Array array && wanted instanceof DataType.Array other) {
-            return unknownField(array.elementType(), other.elementType());
-        } else if (stored instanceof DataType.Map map && wanted instanceof DataType.Map other) {
-            return unknownField(map.keyType(), other.keyType())
-                    .or(() -> unknownField(map.valueType(), other.valueType()));
-        } else if (stored instanceof DataType.Struct struct && wanted instanceof DataType.Struct other) {
-            return struct.fields().stream()
-                    .flatMap(field -> unknownField(field, other.fields()).stream())
-                    .findFirst();
-        }
-        return Optional.empty();
-    }
-
-    private static Optional<String> unknownField(Field stored, List<Field> known) {
-        for (Field field : known) {
-            if (field.physicalName().equals(stored.name())) {
-                return unknownField(stored.type(), field.type()).map(inner -> stored.name() + "." + inner);
-            }
-        }
-        return Optional.of(stored.name());
     }
 
     private void requireValues(

@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.Field;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,17 @@ public final class StoredTypes {
                 column,
                 (leaf, wanted, name) ->
                         fits(leaf, file.narrowestOf(leaf), wanted) ? null : describe(name, leaf.name(), wanted));
+    }
+
+    /** Likewise, for the first leaf that some reader is not known to read rightly as the table's type. */
+    public static Optional<String> firstOutside(
+            StoredSchema file, Field column, BiPredicate<StoredScalar, DataType> isRight) {
+        return find(
+                file,
+                column,
+                (leaf, wanted, name) -> isRight.test(leaf, wanted)
+                        ? null
+                        : describe(name, leaf.name() + (leaf.isInMilliseconds() ? " in milliseconds" : ""), wanted));
     }
 
     /** Whether all that a file has of the column is of its very type, and not of one that is only read as it. */
@@ -90,6 +102,34 @@ public final class StoredTypes {
             }
         }
         return Optional.empty();
+    }
+
+    /** The dotted name of the first of a file's fields, at any depth, that the table's columns lack. */
+    public static Optional<String> unknownField(List<Field> stored, List<Field> columns) {
+        return unknownField(new DataType.Struct(stored), new DataType.Struct(columns));
+    }
+
+    private static Optional<String> unknownField(DataType stored, DataType wanted) {
+        if (stored instanceof DataType.Array array && wanted instanceof DataType.Array other) {
+            return unknownField(array.elementType(), other.elementType());
+        } else if (stored instanceof DataType.Map map && wanted instanceof DataType.Map other) {
+            return unknownField(map.keyType(), other.keyType())
+                    .or(() -> unknownField(map.valueType(), other.valueType()));
+        } else if (stored instanceof DataType.Struct struct && wanted instanceof DataType.Struct other) {
+            return struct.fields().stream()
+                    .flatMap(field -> unknownField(field, other.fields()).stream())
+                    .findFirst();
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> unknownField(Field stored, List<Field> known) {
+        for (Field field : known) {
+            if (field.physicalName().equals(stored.name())) {
+                return unknownField(stored.type(), field.type()).map(inner -> stored.name() + "." + inner);
+            }
+        }
+        return Optional.of(stored.name());
     }
 
     private static Optional<String> find(StoredSchema file, Field column, LeafRule rule) {

@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.parquet.example.data.Group;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -50,14 +49,9 @@ public final class DeltaExport {
     /**
      * What was exported.
      *
-     * @param misleadingPath one that does not give its file's partition values, and has turned column mapping on
-     * @param respelledPath one that delta-rs could not remove, and for which the log is closed to its writes
+     * @param notices for the user: which readers the log is closed to, and why
      */
-    public record Result(
-            long version,
-            long files,
-            @Nullable String misleadingPath,
-            @Nullable String respelledPath) {}
+    public record Result(long version, long files, List<String> notices) {}
 
     /** Rows of one run, dead ones included. */
     private record Slice(MaskedRun run, int from, int to) {}
@@ -114,7 +108,7 @@ public final class DeltaExport {
             last.put("parts", parts);
         }
         publish(LogListing.FOLDER + "_last_checkpoint", List.of(last));
-        return new Result(view.version(), files, check.misleadingPath(), check.respelledPath());
+        return new Result(view.version(), files, check.caveats().notices());
     }
 
     private ReaderCheck checkFiles() {

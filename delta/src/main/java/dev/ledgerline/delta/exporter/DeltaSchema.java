@@ -20,6 +20,7 @@ final class DeltaSchema {
 
     private final TableDefinition table;
     private final boolean mapped;
+    private final boolean barsDeltaRs;
     private final boolean barsDeltaRsWrites;
     private final boolean hasVectors;
     private final List<Field> columns;
@@ -28,9 +29,9 @@ final class DeltaSchema {
     DeltaSchema(TableDefinition table, ReaderCheck files) {
         this.table = table;
         hasVectors = files.hasVectors();
-        barsDeltaRsWrites = files.respelledPath() != null;
-        // Under column mapping no reader may take values from paths.
-        mapped = files.misleadingPath() != null
+        barsDeltaRs = files.caveats().has(Caveat.BARS_DELTA_RS);
+        barsDeltaRsWrites = files.caveats().has(Caveat.BARS_DELTA_RS_WRITES);
+        mapped = files.caveats().has(Caveat.MAPS_COLUMNS)
                 || Fields.all(table.schema()).stream()
                         .anyMatch(field -> !field.physicalName().equals(field.name()));
         columns = table.nodes().stream()
@@ -72,6 +73,10 @@ final class DeltaSchema {
         if (hasVectors) {
             features.add("deletionVectors");
         }
+        if (barsDeltaRs) {
+            // They change nothing without a variant column. delta-rs lacks the second, which needs the first.
+            features.addAll(List.of("variantType", "variantShredding"));
+        }
         if (features.isEmpty() && !barsDeltaRsWrites) {
             return Map.of("minReaderVersion", 1, "minWriterVersion", 2);
         }
@@ -103,6 +108,10 @@ final class DeltaSchema {
             settings.put(
                     "delta.columnMapping.maxColumnId",
                     Collections.max(table.numbers().idsEverUsed()).toString());
+        }
+        if (hasVectors) {
+            // Without it, delta-rs filters a file's rows before it applies the vector.
+            settings.put("delta.enableDeletionVectors", "true");
         }
         JsonNode schema = Json.mapper().valueToTree(new DataType.Struct(columns));
         addEmptyMetadata(schema);

@@ -15,7 +15,6 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.delta.log.LogPaths;
 import dev.ledgerline.delta.parquet.DecimalValues;
 import dev.ledgerline.delta.parquet.ParquetInput;
 import dev.ledgerline.parquet.Hazard;
@@ -33,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
@@ -56,8 +54,7 @@ final class ReaderCheck {
     private final Set<String> comparedColumns;
     private final List<Field> partitionColumns;
     private final List<ValueCodec> codecs;
-    private final AtomicReference<@Nullable String> misleadingPath = new AtomicReference<>();
-    private final AtomicReference<@Nullable String> respelledPath = new AtomicReference<>();
+    private final Caveats caveats;
     private volatile boolean hasVectors;
 
     ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target, MemoryBudget memory) {
@@ -70,6 +67,7 @@ final class ReaderCheck {
         this.ownFolder = ownFolder;
         this.importedFolder = importedFolder;
         this.target = target;
+        caveats = new Caveats(table, ownFolder.location(), target);
         hazards = new Hazards(table);
         partitionColumns = table.partitionColumns();
         comparedColumns = new HashSet<>(answered.keySet());
@@ -79,16 +77,8 @@ final class ReaderCheck {
                 .toList();
     }
 
-    /** A file that would stay live if delta-rs removed it, if any was seen. */
-    @Nullable
-    String respelledPath() {
-        return respelledPath.get();
-    }
-
-    /** A file whose partition values Polars would get wrong, since it takes them from the path, if any was seen. */
-    @Nullable
-    String misleadingPath() {
-        return misleadingPath.get();
+    Caveats caveats() {
+        return caveats;
     }
 
     /** The columns with a required field that some file is not known to fill. */
@@ -128,11 +118,15 @@ final class ReaderCheck {
             if (hasVector || !bounds.areTight()) {
                 loose.accept(row);
             }
-            if (LogPaths.isRespelledByDeltaRs(LogPaths.uriOf(target, locationOf(files, row)))) {
-                respelledPath.set(locationOf(files, row));
-            }
-            if (!partitionColumns.isEmpty() && misleadingPath() == null && misleads(footer, found, files, row)) {
-                misleadingPath.set(locationOf(files, row));
+            caveats.inspect(folderOf(files, row), files.paths().text(row), footer, hasVector);
+            // Under column mapping no reader may take values from paths.
+            if (!partitionColumns.isEmpty()
+                    && !caveats.has(Caveat.MAPS_COLUMNS)
+                    && misleads(footer, found, files, row)) {
+                caveats.addForFile(
+                        Caveat.MAPS_COLUMNS,
+                        locationOf(files, row),
+                        "has a path that does not give its partition values, so Polars would misread it");
             }
             for (Leaf leaf : requiredLeaves) {
                 if (mayHoldNulls(leaf, files, row)) {

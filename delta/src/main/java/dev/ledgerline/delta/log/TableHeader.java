@@ -26,8 +26,15 @@ import java.util.regex.Pattern;
 public final class TableHeader {
     private static final int MAPPING_READER_VERSION = 2;
     private static final int NEWEST_READER_VERSION = 3;
-    private static final Set<String> READER_FEATURES =
-            Set.of("columnMapping", "deletionVectors", "timestampNtz", "v2Checkpoint", "vacuumProtocolCheck");
+    private static final Set<String> READER_FEATURES = Set.of(
+            "columnMapping",
+            "deletionVectors",
+            "timestampNtz",
+            "v2Checkpoint",
+            "vacuumProtocolCheck",
+            // These two matter only to a variant column, which is refused by its type.
+            "variantType",
+            "variantShredding");
     private static final String CONSTRAINT = "delta.constraints.";
     private static final Pattern INTERVAL = Pattern.compile("(\\d{1,9})\\s*(week|day|hour|minute|second)");
 

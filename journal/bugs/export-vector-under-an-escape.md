@@ -1,0 +1,16 @@
+# Polars read deleted rows from an export
+
+Fixed. Listed as writers/01. Breaks D8.
+
+**Found by** an independent model tester.
+
+**How it showed.** With a vector on a file in `city=New%20York`, Polars returned the deleted row.
+
+**Cause.** Polars joins vectors to files by text, with URIs on one side and literal paths on the other.
+
+**Fix.** A file with a vector stays open to Polars only if its URI is its path. Otherwise the log uses column mapping, which Polars refuses.
+Leaving the character unescaped was tried for all of ASCII's punctuation: it does not help with a space or a colon, and where it helps the result is mostly no URI.
+
+**Test.** `ChangedTablesExportTest.polarsIsKeptFromAVectorWhosePathHasAnEscape`.
+
+**Cost.** Polars cannot read such an export until those files are rewritten.
