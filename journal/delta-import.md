@@ -104,7 +104,7 @@ of 217 MiB.
 | a file with a deletion vector | copied to the table's folder without the deleted rows, as `NAME.<id>.parquet` |
 | unexpired removals | removal records, dated at the first import |
 | `delta.deletedFileRetentionDuration` | `retention` |
-| a timestamp partition value without an offset | read in the zone that `--writer-time-zone` names. An hour that occurs twice is its first occurrence, as in Spark |
+| a timestamp partition value without an offset | read in the zone that `--writer-time-zone` names. One that occurs twice or never there is refused |
 | constraints, invariants, `VARCHAR` lengths, defaults, generated and identity columns, `delta.appendOnly` | not applied to new rows. The import names each one, so that your writers can take it over |
 | history, the change data feed, row ids, clustering, streaming writers' `txn` ids, other table properties | not carried over |
 

@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "Adopt the newest version of a Delta Lake table. Its data files stay where they are, and nothing in its"
                     + " folder is changed.",
-            "Run it again to pick up newer Delta commits, until the table has commits of its own."
+            "Run it again to pick up newer Delta commits. Once the table has commits of its own, it only follows"
+                    + " Delta's OPTIMIZE, whose earlier files Delta's VACUUM deletes."
         })
 public final class ImportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TABLE", description = "The table to create, or to bring up to date.")
@@ -72,6 +73,8 @@ public final class ImportCommand implements Callable<Integer> {
         System.out.printf(
                 "Version %d of %s holds Delta version %d: %,d live files (%,d adds and %,d removes now).%n",
                 result.version(), table, result.deltaVersion(), result.liveFiles(), result.adds(), result.removes());
+        System.err.println("The table needs its files in " + source + ". Once Delta's writers have stopped, stop its"
+                + " OPTIMIZE and VACUUM too. If they have run, run this import again.");
         if (!result.unenforcedRules().isEmpty()) {
             System.err.println("Ledgerline does not apply these rules to new rows, so your writers must: "
                     + String.join(", ", result.unenforcedRules()) + ".");

@@ -8,15 +8,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.Json;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +32,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Logs that Delta's writers would take too long to make, or would never make. JSON is written with single quotes. */
 class LogReplayTest {
@@ -441,6 +451,138 @@ class LogReplayTest {
                     .hasSize(2);
             assertThat(second.files()).hasSize(140_000).isEqualTo(workspace.files());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2026-10-25 02:30:00, occurs twice", "2026-03-29 02:30:00, does not occur"})
+    void aPartitionTimeThatIsNotOneInstantInItsZoneIsRefused(String time, String cause) throws IOException {
+        String columns = METADATA.replace("}]", "},{'name':'at','type':'timestamp'}]".replace("'", "\\'"));
+        commit(
+                1,
+                columns.replace("[]", "['at']"),
+                "{'add':{'path':'a','size':1,'partitionValues':{'at':'" + time + "'}}}");
+
+        assertThatThrownBy(() -> workspace.importFrom(source, ZoneId.of("Europe/Oslo")))
+                .hasMessageContainingAll(time, cause);
+        assertThat(workspace.importFrom(source, ZoneId.of("+01:00")).liveFiles())
+                .isOne();
+    }
+
+    @Test
+    void anEmptyCommitFileIsDamage() throws IOException {
+        Files.createFile(source.resolve("_delta_log/%020d.json".formatted(1)));
+        commit(2, add("a", 1));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("1.json is empty");
+    }
+
+    @Test
+    void anOvertakenImportReportsNoVersion() throws IOException {
+        workspace.importFrom(source);
+        commit(1, add("a", 1));
+        AtomicBoolean isOvertaken = new AtomicBoolean();
+        LongConsumer overtake = count -> {
+            if (!isOvertaken.getAndSet(true)) {
+                try (Workspace other = new Workspace(folder)) {
+                    commit(2, add("b", 1));
+                    other.importFrom(source);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        };
+
+        assertThatThrownBy(() -> workspace.importFrom(source, null, overtake)).hasMessageContaining("Another import");
+        assertThat(workspace.files()).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    void aLogFileThatIsRewrittenBetweenThePassesIsRefused() throws IOException {
+        commit(1, add("a", 1), add("b", 1));
+        commit(2, remove("a", 0));
+        AtomicBoolean isRewritten = new AtomicBoolean();
+        LongConsumer rewrite = count -> {
+            try {
+                if (!isRewritten.getAndSet(true)) {
+                    commit(1, add("b", 1), add("a", 1));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+
+        assertThatThrownBy(() -> workspace.importFrom(source, null, rewrite)).hasMessageContaining("was rewritten");
+        workspace.importFrom(source);
+        assertThat(workspace.files()).containsOnlyKeys("b");
+    }
+
+    @Test
+    void aTableWithCommitsOfItsOwnFollowsDeltasCompactionsAndNothingElse() throws IOException {
+        commit(1, add("a", 1), add("b", 1), add("c", 1), add("gone", 1));
+        workspace.importFrom(source);
+        commitToTable(add("own", 1), remove("gone", 0));
+        compact(2, remove("a", 0), remove("b", 0), add("ab", 2));
+        compact(3, add("gone", 1));
+        compact(4, remove("ab", 0), remove("c", 0), add("abc", 3));
+        commit(5);
+
+        assertThat(workspace.importFrom(source).deltaVersion()).isEqualTo(5);
+
+        assertThat(workspace.files()).containsOnlyKeys("abc", "own");
+        assertThat(lastCommit().dataChange()).isFalse();
+        commit(6, remove("abc", 0), add("late", 1));
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("commits of its own");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"removed", "marked", "replaced"})
+    void aCompactionOfAFileThatTheTableHasChangedIsNotFollowed(String how) throws IOException {
+        commit(1, add("a", 1), add("b", 1));
+        workspace.importFrom(source);
+        if (how.equals("marked")) {
+            workspace.withLedger(ledger -> ledger.table(Workspace.TABLE)
+                    .alter(new TableChange(null, null, Map.of("deletionVectors", "true"))));
+            commitToTable("{'add':{'path':'a','size':1,'stats':{'numRecords':2},'root':'%s','deletionVector':%s}}"
+                    .formatted(
+                            workspace.describe().root(),
+                            Json.mapper().valueToTree(DeletedRows.toVector(RoaringBitmap.bitmapOf(0)))));
+        } else {
+            commitToTable(remove("a", 0));
+        }
+        if (how.equals("replaced")) {
+            commitToTable(add("a", 1));
+        }
+        compact(2, remove("a", 0), remove("b", 0), add("ab", 2));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("has changed or removed");
+        assertThat(workspace.files()).containsKey("b").doesNotContainKey("ab");
+    }
+
+    @Test
+    @KnownBug("delta-vacuum-after-import")
+    void anImportedFileOutlastsDeltasVacuum() throws IOException {
+        Path file = Files.writeString(source.resolve("a"), "1");
+        commit(1, add("a", 1));
+        workspace.importFrom(source);
+
+        Files.delete(file);
+
+        String root = workspace
+                .files()
+                .get("a")
+                .path("root")
+                .asText(workspace.tableFolder().toString());
+        assertThat(Path.of(root, "a")).exists();
+    }
+
+    private void compact(long version, String... actions) throws IOException {
+        commit(version, String.join("\n", actions).replace("{'path'", "{'dataChange':false,'path'"));
+    }
+
+    private void commitToTable(String... actions) {
+        byte[] lines = (String.join("\n", actions) + "\n").replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        workspace.withLedger(
+                ledger -> ledger.table(Workspace.TABLE).commitLines(lines, lines.length, CommitOptions.NONE));
     }
 
     private CommitInfo lastCommit() {

@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -126,19 +127,20 @@ public final class DeltaImport {
     }
 
     private Result update(Table table) {
-        Store folder = table.folder();
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
         definition = inOrderOf(before.schema());
+        if (!isFollowing(table)) {
+            return followCompactions(table, before, imported);
+        }
         List<Field> newColumns = newColumns(table.name(), before.definition());
         boolean goesOn =
                 imported >= 0 && LogMark.holds(source, lastCommit(table).author());
         if (goesOn && imported == log.newestVersion()) {
             return new Result(before.version(), imported, before.liveFiles(), 0, 0, header.rulesForWriters(definition));
         }
-        Change change = imported < 0
-                ? sortFirst(table, folder)
-                : sortDifference(goesOn ? log.commitsAfter(imported) : null, table, folder);
+        Change change =
+                imported < 0 ? sortFirst(table) : sortDifference(goesOn ? log.commitsAfter(imported) : null, table);
         CommitOptions options = CommitOptions.NONE.withOperation(OPERATION);
         long version = before.version();
         if (!newColumns.isEmpty()
@@ -150,38 +152,91 @@ public final class DeltaImport {
         // With an epoch that the table has, the commit would be skipped.
         version = table.adopt(
                 change, imported == log.newestVersion() ? options : options.withEpoch(app(), log.newestVersion()));
-        long liveFiles = table.describe(At.version(version)).liveFiles();
+        return resultOf(table, version, change);
+    }
+
+    /** Exchanges the files that Delta has compacted for its new ones. That changes no row, and so undoes no commit. */
+    private Result followCompactions(Table table, TableInfo before, long imported) {
+        String name = "The table '" + table.name() + "' ";
+        List<String> commits = imported < 0 ? null : log.commitsAfter(imported);
+        Compactions compactions = new Compactions(LogFile.ofCommits(source, commits == null ? List.of() : commits));
+        if (!compactions.onlyMoveRows()) {
+            throw conflict(name + "has commits of its own, which another import could undo.", before);
+        }
+        if (compactions.changesMetadata()) {
+            // The new files would lack a column that Delta has dropped.
+            requireKept(table.name(), before.definition());
+        }
+        definition = before.definition();
+        List<MaskedRun> held = table.read(At.version(before.version())).files();
+        Change change = difference(table, held, true, sort -> sort.run(compactions.moves(), List.of(), Long.MIN_VALUE));
+        if (change.addCount() == 0 || change.removeCount() != compactions.replacedBy(change.addCount())) {
+            throw LedgerlineException.conflict(
+                    name
+                            + "has commits of its own, and has changed or removed a file that Delta has compacted since, so"
+                            + " Delta's new files would bring rows back. Stop Delta's VACUUM, and give the table copies"
+                            + " of its files with 'ledgerline backup' and 'ledgerline recover'.",
+                    before.version());
+        }
+        CommitOptions options = CommitOptions.NONE
+                .withOperation("follow compaction")
+                .withAuthor(mark)
+                .withVersion(before.version() + 1)
+                .withSchemaVersion(before.version())
+                .withEpoch(app(), log.newestVersion());
+        return resultOf(table, table.commit(change, options), change);
+    }
+
+    /** A commit whose epoch the table has reached meanwhile is skipped, and is told the newest version. */
+    private Result resultOf(Table table, long version, Change change) {
+        TableInfo after = table.describe(At.version(version));
+        if (!mark.equals(table.history(version + 1, 1).get(0).author())) {
+            throw LedgerlineException.conflict(
+                    "Another import into '" + table.name() + "' has overtaken this one, which committed no files.",
+                    version);
+        }
         return new Result(
                 version,
                 log.newestVersion(),
-                liveFiles,
+                after.liveFiles(),
                 change.addCount(),
                 change.removeCount(),
                 header.rulesForWriters(definition));
     }
 
-    private Change sortFirst(Table table, Store folder) {
+    private Change sortFirst(Table table) {
         try (ChangeBuilder builder = table.newChange(ActionSchema.ofDeltaLog(definition))) {
             long expiry =
                     resources.platform().nowMillis() - definition.retention().toMillis();
-            return sortInto(builder, folder)
+            return sortInto(builder, table.folder())
                     .run(wholeLog, table.read(At.newest()).files(), expiry);
         }
     }
 
     /** @param newCommits null to replay the whole log */
-    private Change sortDifference(@Nullable List<String> newCommits, Table table, Store folder) {
+    private Change sortDifference(@Nullable List<String> newCommits, Table table) {
         List<MaskedRun> held = table.read(At.newest()).files();
+        return difference(
+                table,
+                held,
+                false,
+                sort -> newCommits == null
+                        ? sort.run(wholeLog, held, Long.MAX_VALUE)
+                        : sort.run(LogFile.ofCommits(source, newCommits), List.of(), Long.MIN_VALUE));
+    }
+
+    private Change difference(
+            Table table, List<MaskedRun> held, boolean onlyMovesRows, Function<LogSort, Change> actions) {
         try (Spill spill = resources.disk().newSpill()) {
             Runs runs = new Runs(spill, resources);
             Change sorted;
-            try (ChangeBuilder builder = new ChangeBuilder(ActionSchema.ofDeltaLog(definition), runs, 0, resources)) {
-                LogSort sort = sortInto(builder, folder);
-                sorted = newCommits == null
-                        ? sort.run(wholeLog, held, Long.MAX_VALUE)
-                        : sort.run(LogFile.ofCommits(source, newCommits), List.of(), Long.MIN_VALUE);
+            // The table may have widened a column, and Delta not.
+            ActionSchema schema = ActionSchema.ofDeltaLog(definition).forUnstatedVersion();
+            try (ChangeBuilder builder = new ChangeBuilder(schema, runs, 0, resources)) {
+                sorted = actions.apply(sortInto(builder, table.folder()));
             }
-            return new Difference(definition, held, table::newRun, new Workers(resources).bytesEach()).of(sorted, runs);
+            return new Difference(definition, held, table::newRun, new Workers(resources).bytesEach(), onlyMovesRows)
+                    .of(sorted, runs);
         }
     }
 
@@ -192,15 +247,12 @@ public final class DeltaImport {
     }
 
     /**
-     * The Delta version that the table holds, or -1. Every import checks the commit before it, so one look is enough.
+     * The Delta version that the table holds, or -1.
      */
     private long importedVersion(Table table, TableInfo info) {
         String name = "The table '" + table.name() + "' ";
         if (!source.location().equals(info.definition().root())) {
             throw conflict(name + "exists, and was not imported from " + source.location() + ".", info);
-        }
-        if (!isFollowing(table)) {
-            throw conflict(name + "has commits of its own, which another import could undo.", info);
         }
         long imported = info.epochs().getOrDefault(app(), -1L);
         if ((imported < 0 && !info.epochs().isEmpty()) || imported > log.newestVersion()) {
@@ -225,7 +277,7 @@ public final class DeltaImport {
                 definition.root());
     }
 
-    private List<Field> newColumns(String name, TableDefinition current) {
+    private void requireKept(String name, TableDefinition current) {
         List<Field> columns = definition.schema();
         int known = current.schema().size();
         if (known > columns.size()
@@ -242,9 +294,14 @@ public final class DeltaImport {
                         .formatted(now.get(i).name(), name, REMEDY));
             }
         }
+    }
+
+    private List<Field> newColumns(String name, TableDefinition current) {
+        requireKept(name, current);
+        List<Field> columns = definition.schema();
         // Each is null in the table's earlier versions, and keeps the name that Delta's files have for it.
-        boolean isMapped = then.stream().anyMatch(Field::hasMapping);
-        return columns.subList(known, columns.size()).stream()
+        boolean isMapped = Fields.all(current.schema()).stream().anyMatch(Field::hasMapping);
+        return columns.subList(current.schema().size(), columns.size()).stream()
                 .map(column -> new Field(column.name(), column.type(), true, column.metadata()))
                 .map(column -> isMapped ? column.withPhysicalName(column.physicalName()) : column)
                 .toList();

@@ -36,13 +36,23 @@ final class Difference {
     private final LiveFiles batches;
     private final BlockReader reader = new BlockReader();
     private final RowBatch live = new RowBatch();
+    private final boolean onlyMovesRows;
     private boolean changesData;
 
     /** For each action of the batch at hand, the row of {@link #live} that has its path, or -1. */
     private int[] liveRows = {};
 
-    /** @param held the table's live files */
-    Difference(TableDefinition table, List<MaskedRun> held, Supplier<RunWriter> writers, long memoryBytes) {
+    /**
+     * @param held the table's live files
+     * @param onlyMovesRows whether the actions are {@link Compactions}. Only a file that is still as imported is then removed
+     */
+    Difference(
+            TableDefinition table,
+            List<MaskedRun> held,
+            Supplier<RunWriter> writers,
+            long memoryBytes,
+            boolean onlyMovesRows) {
+        this.onlyMovesRows = onlyMovesRows;
         this.held = held;
         this.writers = writers;
         batches = new LiveFiles(table, memoryBytes / 2);
@@ -52,7 +62,7 @@ final class Difference {
     Change of(Change sorted, Runs runs) {
         List<RunRef> adds = copy(sorted.adds(), runs, true);
         List<RunRef> removes = copy(sorted.removes(), runs, false);
-        return new Change(adds, removes, changesData || !removes.isEmpty(), sorted.digest());
+        return new Change(adds, removes, !onlyMovesRows && (changesData || !removes.isEmpty()), sorted.digest());
     }
 
     private List<RunRef> copy(List<RunRef> sorted, Runs runs, boolean areAdds) {
@@ -62,9 +72,12 @@ final class Difference {
             try (RunWriter copy = writers.get()) {
                 batches.forEachBatch(MaskedRun.whole(run), 0, run.rows(), actions -> {
                     findLive(actions.paths(), actions.rows());
-                    IntPredicate counts = areAdds ? row -> keepAdd(actions, row) : row -> liveRows[row] >= 0;
+                    IntPredicate counts = areAdds ? row -> keepAdd(actions, row) : row -> keepRemove(actions, row);
                     int[] kept =
                             IntStream.range(0, actions.rows()).filter(counts).toArray();
+                    if (onlyMovesRows) {
+                        Arrays.stream(kept).forEach(row -> markAsNoChange(actions, row));
+                    }
                     copy.append(actions, kept, 0, kept.length);
                 });
                 Stream.ofNullable(copy.finish()).forEach(copies::add);
@@ -102,6 +115,20 @@ final class Difference {
         }
     }
 
+    private boolean keepRemove(RowBatch removes, int row) {
+        return liveRows[row] >= 0
+                && (!onlyMovesRows || isAsImported(removes.paths().text(row), liveRows[row]));
+    }
+
+    private boolean isAsImported(String path, int liveRow) {
+        int flags = (int) live.flags().get(liveRow);
+        return !RowBatch.hasVector(flags) && ((flags & RowBatch.EXTERNAL) != 0 || FileAction.isCopy(path));
+    }
+
+    private static void markAsNoChange(RowBatch actions, int row) {
+        actions.flags().set(row, actions.flags().get(row) & ~RowBatch.DATA_CHANGE);
+    }
+
     /** Clears the flag of an add that is kept although it brings no rows. */
     private boolean keepAdd(RowBatch adds, int row) {
         int old = liveRows[row];
@@ -111,7 +138,7 @@ final class Difference {
             changesData = true;
             return true;
         }
-        adds.flags().set(row, adds.flags().get(row) & ~RowBatch.DATA_CHANGE);
+        markAsNoChange(adds, row);
         return adds.modificationTimes().get(row) != live.modificationTimes().get(old)
                 || adds.partitionValues().compare(row, live.partitionValues(), old) != 0
                 || differ(adds, row, stream -> true);

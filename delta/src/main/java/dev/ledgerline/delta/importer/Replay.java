@@ -1,5 +1,6 @@
 package dev.ledgerline.delta.importer;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -23,6 +25,9 @@ final class Replay {
     private final List<LogFile> files;
     private final Resources resources;
     private final RoaringBitmap[] superseded;
+
+    /** For each file, a checksum of its keys in order. The bits go by position, and Delta may write a checkpoint again. */
+    private final long[] orders;
 
     // The path on which the merge stands.
     private long newestRank = -1;
@@ -33,6 +38,7 @@ final class Replay {
         this.files = files;
         this.resources = resources;
         superseded = files.stream().map(file -> new RoaringBitmap()).toArray(RoaringBitmap[]::new);
+        orders = new long[files.size()];
     }
 
     /**
@@ -56,18 +62,23 @@ final class Replay {
 
     /** Hands over the actions of one file that count. */
     void forEachNewest(int file, Consumer<FileAction> actions) {
-        read(file, LogFile.Detail.FILES, (action, number) -> {
+        long order = read(file, LogFile.Detail.FILES, (action, number) -> {
             if (!superseded[file].contains(number)) {
                 actions.accept(action);
             }
         });
+        if (order != orders[file]) {
+            throw LedgerlineException.badRequest("%s/%s was rewritten while it was being read. Run the import again."
+                    .formatted(
+                            files.get(file).table().location(), files.get(file).name()));
+        }
     }
 
     private List<MaskedRun> sortKeys(IntSupplier draw, KeySorter keys) {
         for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
             long firstAddress = (long) next << Integer.SIZE;
             LogFile file = files.get(next);
-            read(
+            orders[next] = read(
                     next,
                     LogFile.Detail.KEYS,
                     (action, number) -> keys.add(action.key(), firstAddress + number, rank(file, action, number)));
@@ -80,7 +91,7 @@ final class Replay {
      * name each file once, but some list their commits' actions unreconciled, newest first.
      */
     private static long rank(LogFile file, FileAction action, int number) {
-        long place = file.name().endsWith(".compacted.json") ? Integer.MAX_VALUE - number : 0;
+        long place = file.isCompactedLog() ? Integer.MAX_VALUE - number : 0;
         return (long) file.age() << Integer.SIZE | place << 1 | (action.isAdd() ? 1 : 0);
     }
 
@@ -131,10 +142,18 @@ final class Replay {
         superseded[(int) (address >>> Integer.SIZE)].add((int) address);
     }
 
-    private void read(int index, LogFile.Detail detail, ObjIntConsumer<FileAction> actions) {
+    /** Returns the checksum of its keys. */
+    private long read(int index, LogFile.Detail detail, ObjIntConsumer<FileAction> actions) {
         LogFile file = files.get(index);
         String root = file.table().location();
         int[] count = {0};
-        file.read(detail, (kind, fields) -> actions.accept(FileAction.of(kind, fields, root), count[0]++));
+        CRC32C order = new CRC32C();
+        file.read(detail, (kind, fields) -> {
+            FileAction action = FileAction.of(kind, fields, root);
+            order.update(action.key());
+            order.update(action.isAdd() ? 1 : 0);
+            actions.accept(action, count[0]++);
+        });
+        return order.getValue();
     }
 }

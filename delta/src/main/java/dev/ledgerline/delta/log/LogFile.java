@@ -23,7 +23,8 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
 /**
- * A commit, a compaction, a checkpoint's part or a sidecar. Its actions come in the same order on each reading.
+ * A commit, a compaction, a checkpoint's part or a sidecar. Its actions come in the same order on each reading,
+ * unless a Delta writer has stored it anew.
  *
  * @param age 0 for the checkpoint, and more for each later file; the action with the greatest age counts
  */
@@ -71,6 +72,11 @@ public record LogFile(Store table, String name, int age) {
         return files;
     }
 
+    /** Whether it stands for several commits. */
+    public boolean isCompactedLog() {
+        return name.endsWith(".compacted.json");
+    }
+
     /** Refuses a file that is cut short. */
     void requireWhole() {
         read(Detail.SIDECARS, (kind, action) -> {});
@@ -95,6 +101,9 @@ public record LogFile(Store table, String name, int age) {
         long size = table.size(name);
         if (size < 0) {
             throw LedgerlineException.badRequest(table.location() + "/" + name + " is missing. Run the import again.");
+        } else if (size == 0) {
+            throw LedgerlineException.badRequest(
+                    table.location() + "/" + name + " is empty. Repair it in Delta Lake first.");
         }
         try (JsonParser json = Json.mapper().createParser(StoreInput.of(table, name, 0, size))) {
             while (json.nextToken() != null) {
