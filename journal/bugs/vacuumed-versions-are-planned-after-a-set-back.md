@@ -14,7 +14,7 @@ the loading of a table, and one in each takeover. If no witness is left, the new
 
 **Before that.** `verify --data`, the last step of a restore from a backup, walks the retained commits from the newest back and looks for each file that they removed (`OlderFiles`).
 It names the newest version that lacks one, and the retention that makes it expire. The status stays 0, or it would be 1 for a whole retention after a lost file's entry was rightly removed.
-It passes over the removals of an import, which include files that no version listed, and so misses a file that a catch-up removed and Delta then vacuumed (`CommandsTest.verifyNamesAVersionWhoseLostFileAnImportRemoved` is expected to fail). A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command.
+It passes over the removals of a first import, which are of files that no version listed. It once passed over a catch-up's too, and so missed a file that Delta then vacuumed (J49, `CommandsTest.verifyNamesAVersionWhoseLostFileAnImportRemoved`). A folder that is out of reach, such as the retired root of an import, is reported in the same way; at first that failed the command.
 
 **Why it takes a witness.** A set-back takes away all that was written after the point, so the only evidence that vacuum can leave is the absence
 of an object from before it. There are three kinds:

@@ -91,9 +91,8 @@ abstract class OlderFiles {
             TableInfo info = describe(version);
             List<CommitInfo> page = history(version + 1);
             for (; !page.isEmpty(); page = history(page.get(page.size() - 1).version())) {
-                // An import also keeps Delta's records of files that no version here has listed.
                 Optional<String> loss = page.stream()
-                        .filter(commit -> commit.removed() > 0 && commit.kind() != CommitKind.IMPORT)
+                        .filter(commit -> commit.removed() > 0 && !isFirstImport(commit))
                         .flatMap(commit -> lossAt(info, commit).stream())
                         .findFirst();
                 if (loss.isPresent()) {
@@ -106,6 +105,12 @@ abstract class OlderFiles {
             }
         }
         return Optional.empty();
+    }
+
+    /** Its removals are Delta's records of files that no version here has listed. */
+    private boolean isFirstImport(CommitInfo commit) {
+        return commit.kind() == CommitKind.IMPORT
+                && describe(commit.version() - 1).liveFiles() == 0;
     }
 
     private Optional<String> lossAt(TableInfo info, CommitInfo commit) {
