@@ -1,4 +1,4 @@
-"""Prints the ids that delta-rs and Polars find where kg is 500, and those in the table once delta-rs has compacted it."""
+"""Prints the ids that delta-rs and Polars find where kg is 500, and all ids once delta-rs has compacted the table."""
 
 import os
 import sys

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.LedgerlineClient;
@@ -362,11 +361,25 @@ class CommandsTest {
     }
 
     @Test
-    @KnownBug("vacuumed-versions-are-planned-after-a-set-back")
-    void verifyNamesAVersionWhoseLostFileAnImportRemoved() throws IOException {
-        commit(REMOVE_LIGHT, "--operation", "import");
+    void verifyNamesAVersionWhoseLostFileAnImportRemoved(@TempDir Path delta) throws IOException {
+        String imported = table + "-imported";
+        String[] command = {"import", imported, "--store", product.store(), "--from-delta", delta.toString()};
+        String[] verify = {"verify", imported, "--data", "--store", product.store()};
+        Path log = Files.createDirectory(delta.resolve("_delta_log"));
+        String schema = "{'type':'struct','fields':[{'name':'id','type':'long'}]}".replace("'", "\\\"");
+        Files.writeString(log.resolve("%020d.json".formatted(0)), """
+                {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+                {"metaData":{"id":"one","partitionColumns":[],"schemaString":"%s"}}
+                {"add":{"path":"a","size":1}}
+                {"remove":{"path":"never-listed","deletionTimestamp":%d}}
+                """.formatted(schema, System.currentTimeMillis()));
+        product.output(command);
+        Files.writeString(log.resolve("%020d.json".formatted(1)), "{\"remove\":{\"path\":\"a\"}}");
+        product.output(command);
 
-        assertThat(product.run("verify", table, "--data").out()).contains("Version 1 is still offered");
+        assertThat(product.output(verify)).contains("Version 1 is still offered, but its file a is missing");
+        Files.createFile(delta.resolve("a"));
+        assertThat(product.output(verify)).doesNotContain("missing");
     }
 
     @Test

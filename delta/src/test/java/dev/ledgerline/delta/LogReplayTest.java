@@ -164,6 +164,16 @@ class LogReplayTest {
     }
 
     @Test
+    void aVariantColumnIsRefusedWithItsType() throws IOException {
+        commit(
+                1,
+                "{'protocol':{'minReaderVersion':3,'readerFeatures':['variantType']}}",
+                METADATA.replace("long", "variant"));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("variant");
+    }
+
+    @Test
     void aVoidColumnIsRefusedWithItsType() throws IOException {
         commit(1, METADATA.replace("long", "void"));
 
@@ -530,6 +540,7 @@ class LogReplayTest {
 
         assertThat(workspace.files()).containsOnlyKeys("abc", "own");
         assertThat(lastCommit().dataChange()).isFalse();
+        assertThat(workspace.importFrom(source).adds()).isZero();
         commit(6, remove("abc", 0), add("late", 1));
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("commits of its own");
     }

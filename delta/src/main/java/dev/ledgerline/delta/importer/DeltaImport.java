@@ -158,6 +158,9 @@ public final class DeltaImport {
     /** Exchanges the files that Delta has compacted for its new ones. That changes no row, and so undoes no commit. */
     private Result followCompactions(Table table, TableInfo before, long imported) {
         String name = "The table '" + table.name() + "' ";
+        if (imported == log.newestVersion() && mark.equals(lastCommit(table).author())) {
+            return resultOf(table, before.version(), Change.EMPTY);
+        }
         List<String> commits = imported < 0 ? null : log.commitsAfter(imported);
         Compactions compactions = new Compactions(LogFile.ofCommits(source, commits == null ? List.of() : commits));
         if (!compactions.onlyMoveRows()) {
