@@ -67,7 +67,7 @@ final class DataVerifier {
                         .forEach(check::check);
             }
         });
-        return verifier.findings();
+        return verifier.findings(() -> table.describe(At.version(version)));
     }
 
     static Findings findingsOf(Table table, long version) {
@@ -85,7 +85,7 @@ final class DataVerifier {
             }
         }
         verifier.checkKeys((check, resources) -> view.files().forEach(check::check));
-        return verifier.findings();
+        return verifier.findings(() -> table.describe(At.version(version)));
     }
 
     private void checkKeys(BiConsumer<KeyCheck, Resources> onEachRun) {
@@ -106,7 +106,11 @@ final class DataVerifier {
         check.problemsOf(info, whole, notices::add).forEach(problems::add);
     }
 
-    private Findings findings() {
+    /** @param requireRetained throws if the version has expired meanwhile, so that vacuum may have taken its files */
+    private Findings findings(Runnable requireRetained) {
+        if (!problems.lines().isEmpty()) {
+            requireRetained.run();
+        }
         return new Findings(problems.lines(), notices.lines());
     }
 

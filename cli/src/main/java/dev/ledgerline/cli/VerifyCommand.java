@@ -2,6 +2,8 @@ package dev.ledgerline.cli;
 
 import static dev.ledgerline.command.Counts.count;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.client.TableClient;
 import java.io.IOException;
@@ -41,17 +43,29 @@ final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Report report = upkeep.run(
                 "Verifying",
-                this::verifyRemotely,
-                table -> withData(
+                table -> againIfExpired(() -> verifyRemotely(table)),
+                table -> againIfExpired(() -> withData(
                         table.verify(),
                         version -> DataVerifier.findingsOf(table, version),
-                        () -> OlderFiles.of(table)));
+                        () -> OlderFiles.of(table))));
         output.print(
                 report,
                 () -> describe(report)
                         + listed("Some files are kept from other engines:", report.notices())
                         + listed("Not every older version can be read:", report.olderVersions()));
         return report.problems().isEmpty() ? 0 : ExitCodes.FAILED;
+    }
+
+    /** A check that outlasts the retention twice will not succeed. */
+    private static Report againIfExpired(Supplier<Report> check) {
+        try {
+            return check.get();
+        } catch (LedgerlineException e) {
+            if (e.code() != ErrorCode.VERSION_EXPIRED) {
+                throw e;
+            }
+            return check.get();
+        }
     }
 
     private Report verifyRemotely(TableClient named) {

@@ -70,8 +70,9 @@ public final class Proxy implements AutoCloseable {
             if (key != null) {
                 request.header("Idempotency-Key", key);
             }
-            HttpResponse<String> reply =
-                    http.sendAsync(request.build(), BodyHandlers.ofString()).join();
+            HttpResponse<String> reply = http.sendAsync(
+                            request.build(), BodyHandlers.ofString(StandardCharsets.ISO_8859_1))
+                    .join();
             for (String header : List.of("Ledgerline-Table-Id", "Ledgerline-Version")) {
                 reply.headers().firstValue(header).ifPresent(value -> exchange.getResponseHeaders()
                         .set(header, value));
@@ -89,7 +90,7 @@ public final class Proxy implements AutoCloseable {
         server.createContext("/", exchange -> {
             Answer answer = script.answer(new Call(exchange));
             if (answer != null) {
-                byte[] body = answer.body.getBytes(StandardCharsets.UTF_8);
+                byte[] body = answer.body.getBytes(StandardCharsets.ISO_8859_1);
                 exchange.getResponseHeaders().set("Content-Type", answer.contentType);
                 exchange.sendResponseHeaders(answer.status, body.length == 0 ? -1 : body.length);
                 exchange.getResponseBody().write(body);
