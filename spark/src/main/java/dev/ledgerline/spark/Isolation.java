@@ -15,7 +15,7 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * What a statement's commit is checked against. A write's options come first, then the session's settings, since Spark
- * gives MERGE, UPDATE and DELETE no options, and then the table's property.
+ * gives MERGE, UPDATE and DELETE no options. Neither can weaken the table's property.
  *
  * @param isSerializable whether appends conflict too
  * @param readVersion the version that the program says it has read
@@ -32,10 +32,8 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
     static Isolation of(LedgerlineTable table, CaseInsensitiveStringMap options) {
         Map<String, String> settings = settingsFor(table.ref());
         Optional<String> version = Optional.ofNullable(options.getOrDefault(READ_VERSION, settings.get(READ_VERSION)));
-        boolean isSerializable = Optional.ofNullable(options.getOrDefault(LEVEL, settings.get(LEVEL)))
-                .or(() -> Optional.ofNullable(table.definition().properties().get(TableProperties.ISOLATION)))
-                .map(Isolation::isSerializable)
-                .orElse(false);
+        boolean isSerializable = isSerializable(options.getOrDefault(LEVEL, settings.getOrDefault(LEVEL, "default")))
+                || isSerializable(table.definition().properties().getOrDefault(TableProperties.ISOLATION, "default"));
         return version.filter(stated -> !stated.equalsIgnoreCase(NONE))
                 .map(stated -> new Isolation(true, versionOf(table.ref(), stated), false))
                 .orElseGet(() -> new Isolation(isSerializable, null, version.isEmpty()));

@@ -105,7 +105,7 @@ class IsolationTest extends OnSpark {
     }
 
     @Test
-    void aStatementsIsolationComesBeforeItsTables() throws Exception {
+    void aStatementCanOnlyTightenItsTablesIsolation() throws Exception {
         String table = newTable();
         QueryExecution byOption =
                 overtakenWhileItRuns("INSERT OVERWRITE %s WITH (isolation = 'serializable') VALUES (50, 'a')", table);
@@ -114,11 +114,8 @@ class IsolationTest extends OnSpark {
         withSetting(ISOLATION, "serializable", () -> assertConflict(bySetting::assertCommandExecuted));
 
         sql("ALTER TABLE " + table + " SET TBLPROPERTIES (isolation = 'serializable')");
-        withSetting(
-                ISOLATION,
-                "default",
-                overtakenWhileItRuns("DELETE FROM %s WHERE id = 4", table)::assertCommandExecuted);
-        assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
+        QueryExecution byProperty = overtakenWhileItRuns("DELETE FROM %s WHERE id = 4", table);
+        withSetting(ISOLATION, "default", () -> assertConflict(byProperty::assertCommandExecuted));
 
         sql("ALTER TABLE " + table + " UNSET TBLPROPERTIES (isolation)");
         overtakenWhileItRuns("DELETE FROM %s WHERE id = 4", table).assertCommandExecuted();
