@@ -71,12 +71,15 @@ class ThreadedPipelineTest {
         assertThat(table.describe(At.newest()).version()).isEqualTo(acknowledged.size());
         acknowledged.forEach((version, author) ->
                 assertThat(table.commitAt(version).info().author()).isEqualTo(author));
-        assertThat(ledgers.stream()
-                        .flatMap(ledger -> ledger.status().stream())
-                        .mapToLong(TableStatus::takeovers)
-                        .sum())
-                .isGreaterThan(1);
+        assertThat(takeovers()).isGreaterThan(1);
         assertThat(table.verify().problems()).isEmpty();
+    }
+
+    private long takeovers() {
+        return ledgers.stream()
+                .flatMap(ledger -> ledger.status().stream())
+                .mapToLong(TableStatus::takeovers)
+                .sum();
     }
 
     private void commit(Ledger ledger) {
@@ -102,7 +105,7 @@ class ThreadedPipelineTest {
 
     private void repeat(List<CompletableFuture<Void>> threads, int count, int meanPauseMillis, Consumer<Ledger> work) {
         Runnable loop = () -> {
-            while (begun.get() < COMMITS) {
+            while (begun.get() < COMMITS || takeovers() < 2) {
                 try {
                     work.accept(any());
                 } catch (LedgerlineException e) {
