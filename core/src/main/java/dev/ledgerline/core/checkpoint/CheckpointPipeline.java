@@ -91,6 +91,7 @@ final class CheckpointPipeline {
     private final Storage storage;
     private final Cores cores;
     private final Previews previews;
+    private final FailedRoot failedRoot;
     private final long mostFolds;
     private final Deque<Checkpoint> folding = new ArrayDeque<>();
     private final Stage adopting = new Stage(this::adopt);
@@ -105,6 +106,7 @@ final class CheckpointPipeline {
         this.previews = previews;
         this.table = table;
         this.storage = table.storage();
+        this.failedRoot = new FailedRoot(table.roots(), storage.platform());
         this.cores = storage.resources().cores();
         long affordable = storage.resources().memory().shareBytes(MemoryBudget.Use.MAINTENANCE) / BYTES_PER_FOLD;
         this.mostFolds = Math.max(FEWEST_FOLDS, Math.min(MOST_FOLDS, affordable));
@@ -149,6 +151,9 @@ final class CheckpointPipeline {
     }
 
     private boolean drive(Runnable feed) {
+        if (isIdle()) {
+            failedRoot.retry();
+        }
         boolean written = false;
         try {
             feed.run();
@@ -256,7 +261,7 @@ final class CheckpointPipeline {
     }
 
     private boolean publish(List<Checkpoint> batch) {
-        cores.forEachBlocking(batch.size(), i -> table.roots().write(batch.get(i).state));
+        cores.forEachBlocking(batch.size(), i -> failedRoot.write(batch.get(i).state));
         table.sequencer()
                 .submit(Proposal.upkeep(batch.stream()
                         .<Entry>map(root -> new Entry.Checkpointed(root.state.version(), root.state.slot()))

@@ -180,4 +180,26 @@ class MissedCheckpointsTest {
     private static List<Long> rootVersions(Node node) {
         return node.table().log().roots().newestFirst().map(RootName::version).toList();
     }
+
+    @Test
+    void whileRootsCannotBeWrittenNoRunIsStoredAgain() {
+        try (Cluster failing = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node sequencer = failing.start();
+            sequencer.store.failAlways(Kind.CREATE.of("checkpoints/"));
+            sequencer.append(7);
+            List<String> runs = failing.objects("runs/");
+
+            for (int round = 0; round < 10; round++) {
+                failing.clock.advance(Duration.ofSeconds(5));
+                sequencer.ledger.checkpointDue();
+            }
+            assertThat(failing.objects("runs/")).isEqualTo(runs);
+
+            sequencer.store.heal();
+            failing.clock.advance(Duration.ofSeconds(5));
+            sequencer.append(2);
+            assertThat(sequencer.table().describe(At.newest()).lastCheckpoint()).isEqualTo(9);
+            failing.assertDurable();
+        }
+    }
 }
