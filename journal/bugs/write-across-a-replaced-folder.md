@@ -1,6 +1,6 @@
 # A write that spanned a restore by hand was confirmed without its files
 
-Fixed for `append`, `optimize` and Spark, in directories and buckets.
+Fixed for `append`, `optimize` and Spark, in directories and buckets. For other programs, fixed where a copy takes a served directory's place, and otherwise open.
 
 **How it showed.** `append` had stored 300 files when a backup was put in the place of the table's folder. It reported a new version, all of whose files were absent.
 
@@ -16,9 +16,15 @@ A look at the files had been tried before, and taken out: vacuum rightly takes t
 turns a sure success into `outcome_unknown`. That takes a retention shorter than the writer's retries, and the answer is still true. So it is for a writer that is a day overdue and loses a reply, which used to get a sure `conflict`. Excusing an absent file whose note is still
 there would mend it, but would confirm a write across a backup that was taken between the note and the file.
 
-**Cost.** On S3, one round of HEADs before the commit and one after.
+**Other programs.** An independent model tester stored a file, renamed a copy with the same log into place, and had the file's commit confirmed. Now `CopyWatch` keeps the inode and change time
+of the first slot. Once they differ, the sequencer looks for each added file, unless a sample shows that the table has entries alone.
 
-**What is left.** A restore between the look and the commit lets the commit land, though it is not confirmed. Programs that store their own files are not guarded, nor are the workers
-of a merge that was open when the backup was taken. `recover` has none of these cases, since it moves the table to a new location.
+That does not see `rsync --delete`, a bucket, or a copy that is made while no coordinator has the table open. With the same log, the first leaves exactly what deleting the uncommitted file leaves.
+And that is the store of a writer who never stored it, whose commit is allowed. So no check can refuse the one and accept the other.
 
-**Test.** `WrittenFolderTest`, `WritesAcrossABackupTest` and Spark's `WriteAcrossABackupTest`.
+**Cost.** In a directory, one `stat` for each commit. On S3, one round of HEADs before the commit and one after.
+
+**What is left.** A restore between the look and the commit lets the commit land, though it is not confirmed. The workers
+of a merge that was open when the backup was taken are not guarded. `recover` has none of these cases, since it moves the table to a new location.
+
+**Test.** `WrittenFolderTest`, `WritesAcrossABackupTest` and Spark's `WriteAcrossABackupTest`. `ReplacedFolderTest` has other programs' cases, the open one as an expected failure.

@@ -4,10 +4,12 @@ import dev.ledgerline.api.Position;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -16,6 +18,7 @@ import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +28,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Keeps a commit from adding a file that vacuum may delete, or has deleted. Not thread-safe. */
+/** Keeps a commit from adding a file that vacuum may delete, or that vacuum or a replaced folder has taken. Not thread-safe. */
 final class VacuumCheck {
     private static final int FILES_AT_ONCE = 1000;
 
@@ -41,6 +44,7 @@ final class VacuumCheck {
     private @Nullable ForgottenPaths lookedFor;
 
     private @Nullable String objection;
+    private boolean hasCheckedFolder;
 
     /** @param adds the paths of {@code addRuns} */
     VacuumCheck(TableLog table, List<RunRef> addRuns, PathSet adds, @Nullable Position storedAfter) {
@@ -53,6 +57,11 @@ final class VacuumCheck {
     /** Why the adds cannot follow {@code state}, or null if they can. */
     @Nullable
     String objectionIn(TableState state) {
+        if (!hasCheckedFolder && adds.size() > 0 && table.log().copyWatch().mayBeReplaced() && mayHaveFiles(state)) {
+            lookForFiles(
+                    VacuumCheck::allRows, "which has no file. The table's folder may have been replaced by a copy");
+        }
+        hasCheckedFolder = true;
         ForgottenPaths forgotten = unanswered(state);
         if (forgotten != null) {
             lookForFiles(
@@ -78,6 +87,24 @@ final class VacuumCheck {
             return "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.";
         }
         return objection;
+    }
+
+    /** False for a table of entries alone, judged by one of them. */
+    private boolean mayHaveFiles(TableState state) {
+        return state.files().runs().stream()
+                .filter(run -> run.liveRows() > 0)
+                .max(Comparator.comparingInt(LiveRun::liveRows))
+                .map(run -> new KeyMerge(List.of(table.storage().open(run)), 1 << 16))
+                .filter(KeyMerge::advance)
+                .map(KeyMerge::cursor)
+                .filter(VacuumCheck::isInFolder)
+                .map(entry -> table.dataFiles().size(entry.path()) >= 0)
+                .orElse(true);
+    }
+
+    /** Vacuum deletes nothing under an imported root. */
+    private static boolean isInFolder(EntryCursor entry) {
+        return (entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(entry.path());
     }
 
     /** Whether {@link #objectionIn} need not ask the store. */
@@ -169,8 +196,7 @@ final class VacuumCheck {
             for (boolean more = entries.advance(); more; ) {
                 List<String> batch = new ArrayList<>();
                 for (; more && batch.size() < FILES_AT_ONCE; more = entries.advance()) {
-                    // Vacuum deletes nothing under an imported root.
-                    if ((entries.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(entries.path())) {
+                    if (isInFolder(entries)) {
                         batch.add(entries.path());
                     }
                 }

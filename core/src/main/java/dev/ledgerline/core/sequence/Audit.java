@@ -31,6 +31,7 @@ final class Audit {
         log.binding().requireInForce();
         check.requireRunning();
         check.heedNotices();
+        log.copyWatch().begin();
         if (listsSlots && known.identity() != null && check.requireBase(LogCheck.lastOf(known))) {
             requireNoHoleUpTo(known);
             requireNoHoleAfter(known);

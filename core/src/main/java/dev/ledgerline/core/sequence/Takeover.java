@@ -232,6 +232,7 @@ public final class Takeover {
         }
         TableState fenced = fence == null ? null : head.passFence(Objects.requireNonNull(end));
         if (fence != null && fenced != null) {
+            log.copyWatch().begin();
             lead(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()), fenced, lastStep);
         } else {
             log.markers().delete(term.get());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.sequence.TableLog;
@@ -102,6 +103,33 @@ class ReplacedFolderTest {
     }
 
     @Test
+    void aCopyWithTheSameLogTakesNoCommitOfAFileThatItLacks() throws IOException {
+        storeFiles("kept", "undone-1", "undone-2");
+        for (Path path : tree(NAME)) {
+            Files.copy(
+                    path, folder.resolve(".copy").resolve(folder.resolve(NAME).relativize(path)));
+        }
+        storeFiles("own");
+        Files.move(folder.resolve(NAME), folder.resolve(".aside"));
+        Files.move(folder.resolve(".copy"), folder.resolve(NAME));
+
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
+
+        storeFiles("own");
+        assertThat(commit(serving, "own")).isEqualTo(4);
+    }
+
+    /** That is all which {@code rsync --delete} does to a folder with the same log. */
+    @Test
+    @KnownBug("write-across-a-replaced-folder")
+    void aFileThatIsDeletedBeforeItsCommitIsMissed() throws IOException {
+        storeFiles("kept", "undone-1", "undone-2", "own");
+        Files.delete(folder.resolve(NAME).resolve("own"));
+
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own"));
+    }
+
+    @Test
     void newPermissionsDisturbNothing() throws IOException {
         for (Path path : tree(NAME)) {
             Files.setPosixFilePermissions(path, Files.getPosixFilePermissions(path));
@@ -120,6 +148,10 @@ class ReplacedFolderTest {
 
     private List<Path> slots() throws IOException {
         return tree(TableFixture.logFolder(store) + "log");
+    }
+
+    private void storeFiles(String... paths) {
+        Stream.of(paths).forEach(path -> store.create(NAME + "/" + path));
     }
 
     private Ledger open() {
