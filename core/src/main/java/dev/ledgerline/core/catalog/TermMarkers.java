@@ -4,6 +4,7 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,7 +61,18 @@ public record TermMarkers(Store logFolder) {
                 .filter(MARKER.asMatchPredicate())
                 .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.substring(Placement.MARKERS.length())))
                 .filter(isDoomed)
-                .forEach(this::end);
+                .forEach(this::endListed);
+    }
+
+    /** A failure does no harm once the marker has gone, as with its folder: a later listing would not have had it. */
+    private void endListed(long term) {
+        try {
+            end(term);
+        } catch (StoreException e) {
+            if (hasMarker(term)) {
+                throw e;
+            }
+        }
     }
 
     /** Without a condition, for which MinIO would lock a name that every successor needs. */

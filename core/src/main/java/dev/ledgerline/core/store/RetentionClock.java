@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * A directory's clock may be this machine's, so there a period must also have been {@linkplain MeasuredTime measured}.
  */
 public final class RetentionClock {
+    /** Where the measured stretches lie. */
+    public static final String FOLDER = "_clock";
+
     private static final Logger LOG = LoggerFactory.getLogger(RetentionClock.class);
     private static final Duration READ_EVERY = Duration.ofMinutes(10);
 
@@ -48,7 +51,7 @@ public final class RetentionClock {
     public RetentionClock(Store store, String folder, SteadyClock own) {
         this.store = store;
         this.folder = folder;
-        this.measured = new MeasuredTime(store.under(folder + "_clock"), own);
+        this.measured = new MeasuredTime(store.under(folder + FOLDER), own);
         this.own = own;
     }
 

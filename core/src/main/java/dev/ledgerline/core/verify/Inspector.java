@@ -16,6 +16,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
@@ -41,6 +42,10 @@ public final class Inspector {
             if (name.endsWith(".json")) {
                 new String(bytes, StandardCharsets.UTF_8).lines().forEach(lines);
             }
+            return;
+        }
+        if (name.startsWith(Catalog.FOLDER + RetentionClock.FOLDER + "/")) {
+            lines.accept("A measured stretch of time. Its name says all.");
             return;
         }
         String notice = FolderLogs.noticeIn(bytes);
