@@ -1,16 +1,16 @@
 # Commits that each fit under the spill cap got `spill_cap_exceeded` together
 
-Fixed. Listed as stress/08. Breaks L2.
+Fixed. Listed as stress/08, and as budgets/03 (J43). Breaks L2.
 
-**Found by** the independent stress test.
+**Found by** the independent stress test. An independent model tester showed it beside an index build.
 
 **How it showed.** Two commits with 30 MiB of spills each, under a cap of 48 MiB, often both got 507, which clients do not repeat.
 
 **Cause.** The disk's accounts knew only the sum of all spills.
 
-**Fix.** They know each commit's sort. Work that would fit without the other commits' sorts gets `busy`.
+**Fix.** They know each commit's sort, and the spills of upkeep, such as index builds and compactions. Work that would fit without the others gets `busy`.
 
-**Test.** `LocalDiskTest.aSortThatWouldFitAloneIsToldToTryAgain`.
+**Test.** `LocalDiskTest.aSortThatWouldFitAloneIsToldToTryAgain` and `aCommitThatUpkeepCrowdsOutIsToldToTryAgain`.
 
-**Cost.** A commit that can never fit may get `busy` first, while another sorts. Spills of checkpoints, compaction, `verify` and vacuum have
+**Cost.** A commit that can never fit may get `busy` first, while other work spills. The scratch files of other requests, such as `verify`, have
 no owner in the accounts, so work that they crowd out still gets `spill_cap_exceeded`.

@@ -252,7 +252,8 @@ public final class Committer {
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && (vacuumed.isPreparedFor(draft) || isStale(draft))
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
-                    && (readCheck == null || readCheck.versionsBehind(draft) <= QUICK_VERSIONS)
+                    && (readCheck == null
+                            || (readCheck.versionsBehind(draft) <= QUICK_VERSIONS && !readCheck.hasLongJoinLeft(draft)))
                     && (isStale(draft) || replacements.isPreparedFor(draft));
             return quick || outcome.isDecidedIn(draft) || request.objection() != null;
         }

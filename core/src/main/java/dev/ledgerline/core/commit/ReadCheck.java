@@ -6,11 +6,13 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.keyset.KeySets;
+import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -40,6 +42,9 @@ import org.roaringbitmap.RoaringBitmap;
  * goes by path, in the runs of the version that was read, so compaction cannot mislead it. Not thread-safe.
  */
 public final class ReadCheck {
+    /** About the most new files that are joined with a key set in the sequencer's turn. */
+    private static final int QUICK_JOINED_FILES = 1 << 14;
+
     private final TableLog table;
     private final Storage storage;
     private final Planner planner;
@@ -53,6 +58,7 @@ public final class ReadCheck {
     private final List<Planned> planned = new ArrayList<>();
     private long checkedVersion;
     private long checkedSlot;
+    private Set<RunId> checkedLargeRuns = Set.of();
     private @Nullable String conflict;
 
     /** A conflict by the table's isolation alone. */
@@ -155,8 +161,23 @@ public final class ReadCheck {
         return conflict == null ? state.version() - checkedVersion : 0;
     }
 
+    /** Whether following the log up to {@code state} may take a long join with a key set. */
+    boolean hasLongJoinLeft(TableState state) {
+        return versionsBehind(state) > 0 && !checkedLargeRuns.containsAll(runsSlowToJoin(state));
+    }
+
+    private Set<RunId> runsSlowToJoin(TableState state) {
+        return where.keySets().isEmpty()
+                ? Set.of()
+                : state.files().runs().stream()
+                        .filter(run -> run.ref().rows() > QUICK_JOINED_FILES)
+                        .map(LiveRun::id)
+                        .collect(Collectors.toSet());
+    }
+
     /** Examines the commits up to {@code state}, all of which must be in the log. */
     public void advance(TableState state) {
+        checkedLargeRuns = runsSlowToJoin(state);
         if (versionsBehind(state) <= 0) {
             return;
         }
@@ -342,11 +363,14 @@ public final class ReadCheck {
         return conflicts ? appended : null;
     }
 
-    private List<Selection> select(List<MaskedRun> narrowed) {
-        List<RoaringBitmap> rows = planner.select(narrowed, where);
-        return IntStream.range(0, rows.size())
-                .filter(i -> !rows.get(i).isEmpty())
-                .mapToObj(i -> new Selection(narrowed.get(i).run(), rows.get(i)))
-                .toList();
+    /** Closes {@code narrowed}. */
+    private List<Selection> select(NarrowedFiles narrowed) {
+        try (narrowed) {
+            List<RoaringBitmap> rows = planner.select(narrowed.files(), where);
+            return IntStream.range(0, rows.size())
+                    .filter(i -> !rows.get(i).isEmpty())
+                    .mapToObj(i -> new Selection(narrowed.files().get(i).run(), rows.get(i)))
+                    .toList();
+        }
     }
 }

@@ -98,6 +98,15 @@ final class Position {
         return new Position(key, Keys.append(Keys.append(key, Keys.ABOVE_ALL_TEXT), Keys.ABOVE_ALL_TEXT));
     }
 
+    /** The position of this key's first bytes. It compares alike with every key that is shorter than they are. */
+    Position cutTo(int bytes) {
+        if (atLeast.length <= bytes) {
+            return this;
+        }
+        byte[] key = Arrays.copyOf(atLeast, bytes);
+        return new Position(key, Keys.append(key, (byte) 0));
+    }
+
     private static @Nullable Position amongBytes(Object literal, boolean binary) {
         byte[] key = null;
         if (literal instanceof String text) {

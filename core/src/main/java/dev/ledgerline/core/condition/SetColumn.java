@@ -20,6 +20,9 @@ public record SetColumn(Leaf leaf, Facet facet, boolean isKeyColumn) {
     /** Longer than any bound that is kept. */
     private static final int JUDGED_CHARACTERS = 300;
 
+    /** Longer than any partition value. */
+    private static final int JUDGED_PARTITION_BYTES = 1025;
+
     private static final Set<DataType> HASHED = Set.of(
             Primitive.BYTE, Primitive.SHORT, Primitive.INTEGER, Primitive.LONG, Primitive.STRING, Primitive.BINARY);
 
@@ -52,6 +55,10 @@ public record SetColumn(Leaf leaf, Facet facet, boolean isKeyColumn) {
         return leaf.type() == Primitive.STRING || leaf.type() == Primitive.BINARY;
     }
 
+    public boolean isFloating() {
+        return leaf.type() == Primitive.FLOAT || leaf.type() == Primitive.DOUBLE;
+    }
+
     /** The SQL term that uses a set. */
     public String isIn(String setId) {
         return leaf.path().stream()
@@ -67,13 +74,20 @@ public record SetColumn(Leaf leaf, Facet facet, boolean isKeyColumn) {
     /** What a file's bounds must meet if it holds this literal. Both ends are closed. */
     public Staircase.Step stepOf(Object literal) {
         Position position = Position.of(literal, leaf.type(), name());
-        if (leaf.type() == Primitive.BINARY) {
+        if (facet.aspect() == Facet.Aspect.PARTITION_VALUE) {
+            position = position.cutTo(JUDGED_PARTITION_BYTES);
+        } else if (leaf.type() == Primitive.BINARY) {
             // Writers spell the bounds of a binary column as they please.
             position = Position.ofPrefix("");
         } else if (isText() && literal instanceof String text && text.length() >= JUDGED_CHARACTERS) {
             position = Position.ofPrefix(text.substring(0, text.offsetByCodePoints(JUDGED_CHARACTERS, -1)));
         }
         return position.test(Operator.EQUAL).steps().get(0);
+    }
+
+    /** The same for a floating column at the versions at which it has {@code type}. */
+    public Staircase.Step stepOf(Object literal, Primitive type) {
+        return Position.of(literal, type, name()).test(Operator.EQUAL).steps().get(0);
     }
 
     /** The hash of a literal that {@link #stepOf} has taken, or none if no file's keys can have it. */

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * never crossed. Spare cache files go before held ones, and of each kind the least recently used. Thread-safe.
  */
 final class DiskSpace {
+    /** Owns the spills of index builds, compactions and all else that no request waits for. Other owners are sorts. */
+    static final Object UPKEEP = new Object();
+
     private static final long BLOCK_BYTES = 4096;
 
     /** A generous directory entry. Directories never shrink, so the most files ever held stay charged. */
@@ -52,7 +55,7 @@ final class DiskSpace {
     private final Map<LocalFolder, FileStore> devices;
     private final CacheFiles cacheFiles = new CacheFiles();
     private final Map<String, CacheFile> kept = new ConcurrentHashMap<>();
-    private final Map<Object, Long> bytesBySort = new HashMap<>();
+    private final Map<Object, Long> bytesByOwner = new HashMap<>();
     private long spillBytes;
     private long grownUncheckedBytes;
     private int spillFiles;
@@ -125,14 +128,14 @@ final class DiskSpace {
     }
 
     /** Charges for a spill file that grows from one size to another, or refuses. */
-    synchronized void growSpill(@Nullable Object sort, long fromBytes, long toBytes) {
+    synchronized void growSpill(@Nullable Object owner, long fromBytes, long toBytes) {
         long extra = inBlocks(toBytes) - inBlocks(fromBytes);
         boolean isNew = fromBytes == 0 && toBytes > 0;
         if (!makeRoom(extra, isNew)) {
-            long ofOthers = bytesOfOtherSorts(sort);
+            long ofOthers = bytesOfOthers(owner);
             if (ofOthers > 0 && extra <= capBytes - (usedBytes() - cacheBytes()) + ofOthers) {
                 throw LedgerlineException.busy(
-                        "Other commits hold %s of the spill cap of %s. Nothing was written. Try again, or raise --spill-cap."
+                        "Other commits and upkeep hold %s of the spill cap of %s. Nothing was written. Try again, or raise --spill-cap."
                                 .formatted(Sizes.describe(ofOthers), Sizes.describe(capBytes)));
             }
             throw new LedgerlineException(
@@ -142,34 +145,40 @@ final class DiskSpace {
                             .formatted(Sizes.describe(capBytes), Sizes.describe(spillBytes)));
         }
         keepDevicesFree(extra);
-        chargeSpill(sort, extra);
+        chargeSpill(owner, extra);
         spillFiles += isNew ? 1 : 0;
         notePeak();
     }
 
-    synchronized void releaseSpill(@Nullable Object sort, long bytes) {
-        chargeSpill(sort, -inBlocks(bytes));
+    synchronized void releaseSpill(@Nullable Object owner, long bytes) {
+        chargeSpill(owner, -inBlocks(bytes));
         spillFiles -= bytes > 0 ? 1 : 0;
     }
 
-    private void chargeSpill(@Nullable Object sort, long bytes) {
+    private void chargeSpill(@Nullable Object owner, long bytes) {
         spillBytes += bytes;
-        if (sort != null) {
-            bytesBySort.merge(sort, bytes, Long::sum);
-            bytesBySort.remove(sort, 0L);
+        if (owner != null) {
+            bytesByOwner.merge(owner, bytes, Long::sum);
+            bytesByOwner.remove(owner, 0L);
         }
     }
 
-    /** A spill that is no sort's may serve one, as its merge does. It is taken to serve the largest. */
-    private long bytesOfOtherSorts(@Nullable Object sort) {
-        LongSummaryStatistics sorts =
-                bytesBySort.values().stream().mapToLong(Long::longValue).summaryStatistics();
-        return sorts.getSum() - (sort == null ? Math.max(0, sorts.getMax()) : bytesBySort.getOrDefault(sort, 0L));
+    /** A spill without an owner may serve a sort, as its merge does. It is taken to serve the largest. */
+    private long bytesOfOthers(@Nullable Object owner) {
+        if (UPKEEP.equals(owner)) {
+            return spillBytes - bytesByOwner.getOrDefault(UPKEEP, 0L);
+        }
+        LongSummaryStatistics sorts = bytesByOwner.entrySet().stream()
+                .filter(account -> !UPKEEP.equals(account.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .summaryStatistics();
+        long own = owner == null ? Math.max(0, sorts.getMax()) : bytesByOwner.getOrDefault(owner, 0L);
+        return bytesByOwner.getOrDefault(UPKEEP, 0L) + sorts.getSum() - own;
     }
 
     /** Charges a spill file as a cache file from now on. */
-    synchronized CacheFile moveToCache(@Nullable Object sort, LocalFile file) {
-        releaseSpill(sort, file.size());
+    synchronized CacheFile moveToCache(@Nullable Object owner, LocalFile file) {
+        releaseSpill(owner, file.size());
         CacheFile moved = new CacheFile(this, file, LocalFolder.SCRATCH, "");
         if (!growCache(moved, file.size())) {
             moved.deleteFromDisk();

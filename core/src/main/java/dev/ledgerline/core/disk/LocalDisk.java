@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.runtime.IoClass;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -90,10 +91,10 @@ public final class LocalDisk implements AutoCloseable {
 
     /** Does no I/O until something is written. */
     public Spill newSpill() {
-        return new Spill(this, null);
+        return new Spill(this, IoClass.current().isBackground() ? DiskSpace.UPKEEP : null);
     }
 
-    /** A spill for a commit's sort, of which each commit has one. So what other sorts hold is another request's. */
+    /** A request's main spill, such as a commit's sort. What other such spills hold is another request's. */
     public Spill newSortSpill() {
         return new Spill(this, new Object());
     }

@@ -19,18 +19,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A private, unsynced store on the local disk, for one piece of work. Closing it deletes all that it holds. A write
  * that would cross the spill cap, or finds the disk full, fails with {@code spill_cap_exceeded}, or with {@code busy} if
- * other commits hold the room. Thread-safe.
+ * other commits or upkeep hold the room. Thread-safe.
  */
 public final class Spill implements Store, AutoCloseable {
     private final LocalDisk disk;
-    private final @Nullable Object sort;
+    private final @Nullable Object owner;
     private final NavigableMap<String, SpillFile> finished = new ConcurrentSkipListMap<>(Names.ORDER);
     private final Set<SpillFile> owned = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
-    /** @param sort stands for this spill in the disk's accounts, if it is a sort's */
-    Spill(LocalDisk disk, @Nullable Object sort) {
-        this.sort = sort;
+    /** @param owner stands for this spill's work in the disk's accounts, if that is known */
+    Spill(LocalDisk disk, @Nullable Object owner) {
+        this.owner = owner;
         this.disk = disk;
     }
 
@@ -128,6 +128,18 @@ public final class Spill implements Store, AutoCloseable {
         }
     }
 
+    /**
+     * Returns {@code damage} to an object of {@code store}, for the caller to throw.
+     *
+     * @throws StoreException instead if that is a spill: nothing stored is damaged, and the work can be repeated
+     */
+    public static CorruptException unlessSpilled(@Nullable Store store, CorruptException damage) {
+        if (store instanceof Spill) {
+            throw new StoreException("A spill file is not as it was written. Check --local-dir and try again.", damage);
+        }
+        return damage;
+    }
+
     /** Takes an object out of this spill and makes it an evictable cache file, without copying. Null if absent. */
     @Nullable
     CacheFile moveToCache(String name) {
@@ -162,7 +174,7 @@ public final class Spill implements Store, AutoCloseable {
         public synchronized void write(ByteBuffer bytes) {
             requireOwned();
             if (bytes.hasRemaining()) {
-                disk.space().growSpill(sort, file.size(), file.size() + bytes.remaining());
+                disk.space().growSpill(owner, file.size(), file.size() + bytes.remaining());
                 fill(file.extend(bytes.remaining()), bytes);
                 bytes.position(bytes.limit());
             }
@@ -191,12 +203,12 @@ public final class Spill implements Store, AutoCloseable {
         synchronized void discard() {
             if (owned.remove(this)) {
                 file.delete();
-                disk.space().releaseSpill(sort, file.size());
+                disk.space().releaseSpill(owner, file.size());
             }
         }
 
         synchronized @Nullable CacheFile toCacheFile() {
-            return owned.remove(this) ? disk.space().moveToCache(sort, file) : null;
+            return owned.remove(this) ? disk.space().moveToCache(owner, file) : null;
         }
 
         private void requireOwned() {

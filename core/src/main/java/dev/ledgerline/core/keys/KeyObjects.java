@@ -1,6 +1,7 @@
 package dev.ledgerline.core.keys;
 
 import dev.ledgerline.api.KeyHash;
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.Objects;
@@ -39,6 +40,6 @@ public record KeyObjects(@Nullable Store place, UnaryOperator<String> names, lon
     }
 
     CorruptException corrupt(Extent extent, String problem) {
-        return new CorruptException(name(extent.object()), problem);
+        return Spill.unlessSpilled(place, new CorruptException(name(extent.object()), problem));
     }
 }

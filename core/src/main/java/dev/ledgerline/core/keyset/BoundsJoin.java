@@ -1,12 +1,15 @@
 package dev.ledgerline.core.keyset;
 
+import dev.ledgerline.core.condition.Keys;
 import dev.ledgerline.core.condition.SetColumn;
 import dev.ledgerline.core.condition.Staircase.Step;
+import dev.ledgerline.core.index.Section;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -18,8 +21,16 @@ final class BoundsJoin {
     private static final int MOST_NUMBERS = 1 << 14;
     private static final int MOST_TEXTS = 1 << 12;
 
-    /** Rows of a run that are to be judged, and the bitmap to which those that pass are added. */
-    record Candidates(Run run, RoaringBitmap rows, RoaringBitmap found) {}
+    /** Of the steps that are judged at once. */
+    private static final int MOST_KEY_BYTES = MOST_NUMBERS * 2 * Keys.NUMBER_BYTES;
+
+    /** Those steps as objects, and the planner's copy of them. */
+    private static final long MOST_STEPS_BYTES = 5L * MOST_KEY_BYTES;
+
+    private static final long LONGEST_STEP_BYTES = 5 << 10;
+
+    /** Rows of a section that are to be judged, and the bitmap to which those that pass are added. */
+    record Candidates(Section section, RoaringBitmap rows, RoaringBitmap found) {}
 
     private final Planner planner;
     private final SetColumn column;
@@ -31,8 +42,14 @@ final class BoundsJoin {
         this.value = values.entries();
     }
 
-    static void run(Planner planner, SetColumn column, Run values, List<Candidates> files) {
-        new BoundsJoin(planner, column, values).judge(0, values.rows(), files);
+    /** The most that a join holds: some steps, and a bit for each file at each level of halving. */
+    static long mostBytes(int values, long files) {
+        int levels = 2 + Integer.SIZE - Integer.numberOfLeadingZeros(values / FEWEST_VALUES);
+        return Math.min(MOST_STEPS_BYTES, values * LONGEST_STEP_BYTES) + levels * files / Byte.SIZE;
+    }
+
+    static void run(Planner planner, SetColumn column, Section values, List<Candidates> files) {
+        new BoundsJoin(planner, column, values.run()).judge(values.firstRow(), values.endRow(), files);
     }
 
     private void judge(int from, int to, List<Candidates> files) {
@@ -51,10 +68,17 @@ final class BoundsJoin {
             return;
         }
         List<Step> steps = new ArrayList<>();
+        long keyBytes = 0;
         for (int row = from; row < to; row++) {
-            steps.add(stepAt(row));
+            Step step = stepAt(row);
+            steps.add(step);
+            keyBytes += 2L * Objects.requireNonNull(step.until()).length;
+            if (keyBytes >= MOST_KEY_BYTES || row == to - 1) {
+                passing(steps, inSpan).forEach(some -> some.found.or(some.rows));
+                steps.clear();
+                keyBytes = 0;
+            }
         }
-        passing(steps, inSpan).forEach(some -> some.found.or(some.rows));
     }
 
     private Step stepAt(int row) {
@@ -71,10 +95,10 @@ final class BoundsJoin {
             return open;
         }
         List<RoaringBitmap> passed = planner.select(
-                open.stream().map(some -> OnlyRows.of(some.run, some.rows)).toList(), column.admitting(steps));
+                open.stream().map(some -> OnlyRows.of(some.section, some.rows)).toList(), column.admitting(steps));
         List<Candidates> kept = new ArrayList<>();
         for (int i = 0; i < open.size(); i++) {
-            kept.add(new Candidates(open.get(i).run, passed.get(i), open.get(i).found));
+            kept.add(new Candidates(open.get(i).section, passed.get(i), open.get(i).found));
         }
         return kept;
     }

@@ -16,8 +16,8 @@ final class HashJoin {
 
     private HashJoin() {}
 
-    /** The rows of {@code run} that have one of the hashes of {@code set}. */
-    static RoaringBitmap rows(KeyIndex set, Run run, int column, Cores cores) {
+    /** Those of the {@code wanted} rows of {@code run} that have one of the hashes of {@code set}. */
+    static RoaringBitmap rows(KeyIndex set, Run run, RoaringBitmap wanted, int column, Cores cores) {
         KeyIndex files = run.keys(column);
         RoaringBitmap all = new RoaringBitmap();
         long shorter = Math.min(set.count(), files.count());
@@ -29,6 +29,7 @@ final class HashJoin {
             RoaringBitmap found = files.count() < set.count()
                     ? ledByFiles(set, files, from, from + width)
                     : ledBySet(hashes(set, from, from + width), run, column);
+            found.and(wanted);
             synchronized (all) {
                 all.or(found);
             }

@@ -2,12 +2,15 @@ package dev.ledgerline.core.keyset;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.ledgerline.api.schema.DataType.Primitive;
+import dev.ledgerline.core.condition.SetColumn;
 import dev.ledgerline.core.condition.Staircase.Step;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -19,9 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param column the ordinal of the leaf by whose type the values were read
  * @param values null if there are none
+ * @param doubles for a floating column, how many rows give the values as doubles. The rest give them as floats, since
+ *     0.1 is another number before a widening than after it. Null for other columns, and before format 4
  */
 public record KeySet(
-        @Tag("c") int column, @Tag("r") @Nullable RunRef values) {
+        @Tag("c") int column,
+        @Tag("r") @Nullable RunRef values,
+        @Tag("d") @Nullable Integer doubles) {
+    /** Begins the paths of floats, and sorts after all others. */
+    private static final String FLOAT_MARK = "~";
+
     /** Under which the run keeps the hashes. */
     static final int HASH_COLUMN = 0;
 
@@ -31,8 +41,24 @@ public record KeySet(
         return id.objectName("key-set");
     }
 
+    static KeySet of(SetColumn column, @Nullable RunRef values, Runs runs) {
+        Integer doubles = values != null && column.isFloating()
+                ? runs.open(values).lowerBound(FLOAT_MARK.getBytes(US_ASCII))
+                : null;
+        return new KeySet(column.ordinal(), values, doubles);
+    }
+
     int size() {
-        return values == null ? 0 : values.rows();
+        return values == null ? 0 : Objects.requireNonNullElse(doubles, values.rows());
+    }
+
+    static void addRows(SetColumn column, Object literal, RowBatch rows) {
+        if (column.isFloating()) {
+            addRow("", column.stepOf(literal, Primitive.DOUBLE), new long[0], rows);
+            addRow(FLOAT_MARK, column.stepOf(literal, Primitive.FLOAT), new long[0], rows);
+        } else {
+            addRow("", column.stepOf(literal), column.hashOf(literal), rows);
+        }
     }
 
     /**
@@ -41,11 +67,12 @@ public record KeySet(
      *
      * @param hash one, or none
      */
-    static void addRow(Step step, long[] hash, RowBatch rows) {
+    private static void addRow(String mark, Step step, long[] hash, RowBatch rows) {
         byte[] from = Objects.requireNonNull(step.from());
         byte[] until = Objects.requireNonNull(step.until());
         int shared = Arrays.equals(from, until) ? from.length : Arrays.mismatch(from, until);
-        String path = HEX.formatHex(from)
+        String path = mark
+                + HEX.formatHex(from)
                 + ' '
                 + HEX.formatHex(until, shared, until.length)
                 + ' '
@@ -54,7 +81,8 @@ public record KeySet(
     }
 
     static Step stepOf(EntryCursor row) {
-        String path = new String(row.pathBytes(), 0, row.pathLength(), US_ASCII);
+        String marked = new String(row.pathBytes(), 0, row.pathLength(), US_ASCII);
+        String path = marked.startsWith(FLOAT_MARK) ? marked.substring(1) : marked;
         int gap = path.indexOf(' ');
         String until = path.substring(0, 2 * (int) row.size()) + path.substring(gap + 1, path.lastIndexOf(' '));
         return new Step(HEX.parseHex(path, 0, gap), HEX.parseHex(until));

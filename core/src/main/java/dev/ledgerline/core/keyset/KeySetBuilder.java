@@ -87,9 +87,10 @@ public final class KeySetBuilder implements AutoCloseable {
     public KeySetInfo finish() {
         parser.getNonBlockingInputFeeder().endOfInput();
         takeValues();
-        KeySet set = new KeySet(
-                column.ordinal(),
-                spilled.isEmpty() ? write(storage.runs(), ChangeBuilder.INLINE_LIMIT_BYTES) : mergeSpilled());
+        KeySet set = KeySet.of(
+                column,
+                spilled.isEmpty() ? write(storage.runs(), ChangeBuilder.INLINE_LIMIT_BYTES) : mergeSpilled(),
+                storage.runs());
         Envelope.KEY_SET.create(storage.store(), KeySet.objectName(id), set);
         return new KeySetInfo(id.toString(), set.size(), column.isIn(id.toString()));
     }
@@ -136,7 +137,7 @@ public final class KeySetBuilder implements AutoCloseable {
             String text = parser.getText();
             Object literal =
                     isBytes ? Base64.getDecoder().decode(text) : token.isNumeric() ? SetColumn.number(text) : text;
-            KeySet.addRow(column.stepOf(literal), column.hashOf(literal), rows);
+            KeySet.addRows(column, literal, rows);
         } catch (LedgerlineException | IllegalArgumentException e) {
             throw refusal(
                     ErrorCode.BAD_REQUEST,

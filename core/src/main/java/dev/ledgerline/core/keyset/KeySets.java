@@ -5,24 +5,16 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.condition.SetColumn;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A table's key sets. The log does not name them: like a job's runs, they last until cleanup's horizon passes the slot
@@ -59,53 +51,31 @@ public record KeySets(Storage storage, Planner planner) {
     }
 
     /** Hides the files that the key sets of {@code condition} rule out, and leaves its rule to the planner. */
-    public List<MaskedRun> narrow(List<MaskedRun> files, Condition condition) {
+    public NarrowedFiles narrow(List<MaskedRun> files, Condition condition) {
         return narrow(files, condition, KeyRange.ALL);
     }
 
     /** The same for a plan of {@code range}, beyond which it holds no rows. */
-    public List<MaskedRun> narrow(List<MaskedRun> files, Condition condition, KeyRange range) {
+    public NarrowedFiles narrow(List<MaskedRun> files, Condition condition, KeyRange range) {
         return narrow(files, condition, range, true);
     }
 
     /** The same for a commit's new files. The sequencer may be the caller, so this never waits for another's join. */
-    public List<MaskedRun> narrowAlone(List<MaskedRun> files, Condition condition) {
+    public NarrowedFiles narrowAlone(List<MaskedRun> files, Condition condition) {
         return narrow(files, condition, KeyRange.ALL, false);
     }
 
-    private List<MaskedRun> narrow(List<MaskedRun> files, Condition condition, KeyRange range, boolean isShared) {
-        List<MaskedRun> kept = files;
-        for (Condition.InKeySet term : condition.keySets()) {
-            kept = narrow(kept, term, range, isShared);
-        }
-        return kept;
-    }
-
-    /** For a reply that holds what {@link #narrow} gave for as long as its reader likes. */
-    public Reservation reserveFor(List<MaskedRun> narrowed) {
-        long bytes = narrowed.stream()
-                .mapToLong(
-                        run -> run.dead() instanceof OnlyRows only ? only.kept().getLongSizeInBytes() : 0)
-                .sum();
-        MemoryBudget budget = storage.resources().memory();
-        return budget.reserve(Use.PLAN, "a plan by keys", Math.min(bytes, budget.shareBytes(Use.PLAN) / 3));
-    }
-
-    private List<MaskedRun> narrow(List<MaskedRun> files, Condition.InKeySet term, KeyRange range, boolean isShared) {
-        Map<RunId, RoaringBitmap> matches =
-                open(term).rowsIn(files.stream().map(MaskedRun::run).toList(), term.column(), isShared);
-        List<MaskedRun> kept = new ArrayList<>();
-        for (MaskedRun some : files) {
-            Run run = some.run();
-            RoaringBitmap rows = RoaringBitmap.and(
-                    Objects.requireNonNull(matches.get(run.ref().id())),
-                    RoaringBitmap.bitmapOfRange(range.firstRow(run), range.endRow(run)));
-            if (!rows.isEmpty()) {
-                some.dead().removeFrom(rows);
-                kept.add(OnlyRows.of(run, rows));
+    private NarrowedFiles narrow(List<MaskedRun> files, Condition condition, KeyRange range, boolean isShared) {
+        NarrowedFiles kept = new NarrowedFiles(storage.resources(), planner, files);
+        try {
+            for (Condition.InKeySet term : condition.keySets()) {
+                kept.narrow(open(term), term.column(), range, isShared);
             }
+            return kept;
+        } catch (RuntimeException e) {
+            kept.close();
+            throw e;
         }
-        return kept;
     }
 
     private OpenKeySet open(Condition.InKeySet term) {
@@ -119,6 +89,11 @@ public record KeySets(Storage storage, Planner planner) {
         if (set.column() != term.column().ordinal()) {
             throw LedgerlineException.badRequest("The key set " + id + " was made for another column than '"
                     + term.column().name() + "'. Make one for each column.");
+        }
+        if (set.isAmbiguousFor(term.column())) {
+            throw LedgerlineException.badRequest(
+                    "The key set " + id
+                            + " is from an earlier release, and does not say whether it holds floats or doubles. Send its keys again.");
         }
         return set;
     }

@@ -1,20 +1,30 @@
 package dev.ledgerline.core.keyset;
 
+import dev.ledgerline.core.index.Section;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowMask;
-import dev.ledgerline.core.run.Run;
 import org.roaringbitmap.RoaringBitmap;
 
-/** A mask that hides all rows but {@code kept}, which nobody changes. It is as small as they are few. */
-record OnlyRows(int runRows, RoaringBitmap kept) implements RowMask {
+/** A mask that hides all rows but {@code kept}, which lie in {@code section}, and which nobody changes. */
+record OnlyRows(Section section, RoaringBitmap kept) implements RowMask {
 
-    static MaskedRun of(Run run, RoaringBitmap kept) {
-        return new MaskedRun(run, new OnlyRows(run.rows(), kept));
+    static MaskedRun of(Section section, RoaringBitmap kept) {
+        return new MaskedRun(section.run(), new OnlyRows(section, kept));
     }
 
     @Override
     public int count() {
-        return runRows - kept.getCardinality();
+        return section.run().rows() - kept.getCardinality();
+    }
+
+    @Override
+    public int liveFrom() {
+        return section.firstRow();
+    }
+
+    @Override
+    public int liveUntil() {
+        return section.endRow();
     }
 
     @Override

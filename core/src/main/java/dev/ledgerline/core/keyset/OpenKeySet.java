@@ -1,10 +1,15 @@
 package dev.ledgerline.core.keyset;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.core.condition.SetColumn;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.index.Section;
 import dev.ledgerline.core.keys.KeyIndex;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
+import dev.ledgerline.core.memory.Loan;
+import dev.ledgerline.core.plan.KeySetMemory;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
@@ -14,18 +19,22 @@ import dev.ledgerline.core.runtime.StoreWaits;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Joins one set with runs. Neither ever changes, so a run is joined once for all the tasks, splits and checks that use
+ * Joins one set with runs. Neither ever changes, so a section of a run is joined once for all the tasks, splits and checks that use
  * the set: its rows are kept in the cache, and those of a long join in the store too, for other coordinators.
  * Thread-safe.
  */
@@ -37,7 +46,10 @@ final class OpenKeySet {
 
     private static final int FEWEST_FILES_TO_SAVE = 1 << 16;
 
-    private record RowsKey(Store store, RunId set, RunId run, boolean byKeys) {}
+    /** The objects around each 65,536 rows of a bitmap. */
+    private static final long CONTAINER_BYTES = 64;
+
+    private record RowsKey(Store store, RunId set, RunId run, int firstRow, String judgedBy) {}
 
     private final Storage storage;
     private final Planner planner;
@@ -57,87 +69,168 @@ final class OpenKeySet {
         return set.column();
     }
 
+    int size() {
+        return set.size();
+    }
+
+    /** Before format 4, a set did not say whether it had read its values as floats or as doubles. */
+    boolean isAmbiguousFor(SetColumn column) {
+        return column.isFloating() && set.values() != null && set.doubles() == null;
+    }
+
+    static long heapBytes(RoaringBitmap rows) {
+        return rows.getLongSizeInBytes() + CONTAINER_BYTES * rows.getContainerCount();
+    }
+
     long retainedBytes() {
         RunRef values = set.values();
         return values != null && values.isInline() ? 2 * values.bytes() : 0;
     }
 
-    /** The rows of each run, dead or alive, that may hold one of the values. Nobody may change them. */
-    Map<RunId, RoaringBitmap> rowsIn(List<Run> runs, SetColumn column, boolean isShared) {
-        Map<RunId, RoaringBitmap> rows = new ConcurrentHashMap<>();
+    /**
+     * Hands {@code taker}, on this thread, the rows of each section, dead or alive, that may hold one of the values.
+     * Nobody may change them.
+     *
+     * @param isShared whether to wait for other joins and for memory, and to keep the result for others
+     */
+    void rowsIn(List<Section> sections, SetColumn column, boolean isShared, BiConsumer<Section, RoaringBitmap> taker) {
         if (set.size() == 0) {
-            runs.forEach(run -> rows.put(run.ref().id(), new RoaringBitmap()));
-        } else if (!isShared) {
-            join(runs, column, rows);
-        } else if (!takeCached(runs, column, rows).isEmpty()) {
+            return;
+        }
+        KeySetMemory memory = planner.keySetMemory();
+        if (!isShared) {
+            for (List<Section> batch : batches(sections, memory.rowsPerJoin())) {
+                try (Loan loan = cache().newLoan()) {
+                    loan.resize(mostBytes(batch));
+                    Map<Section, RoaringBitmap> rows = join(batch, column);
+                    batch.forEach(section -> taker.accept(section, of(section, rows)));
+                }
+            }
+            return;
+        }
+        for (List<Section> batch : batches(takeCached(sections, column, taker), memory.rowsPerJoin())) {
             StoreWaits.announce();
             joining.lock();
             try {
-                find(takeCached(runs, column, rows), column, rows);
+                List<Section> lacking = takeCached(batch, column, taker);
+                if (!lacking.isEmpty()) {
+                    try (Allowance.Share unused = memory.joins().take(mostBytes(lacking))) {
+                        find(lacking, column, taker);
+                    }
+                }
             } finally {
                 joining.unlock();
             }
         }
+    }
+
+    private long mostBytes(List<Section> batch) {
+        long files = batch.stream().mapToLong(Section::rows).sum();
+        // A join by hashes holds a run's rows beside those of its sections.
+        return 2 * files / Byte.SIZE + BoundsJoin.mostBytes(set.size(), Math.min(files, Section.MOST_ROWS));
+    }
+
+    /** Each has one section at least. */
+    private static List<List<Section>> batches(List<Section> sections, long mostRows) {
+        List<List<Section>> batches = new ArrayList<>();
+        long rows = 0;
+        for (Section section : sections) {
+            if (batches.isEmpty() || rows + section.rows() > mostRows) {
+                batches.add(new ArrayList<>());
+                rows = 0;
+            }
+            batches.get(batches.size() - 1).add(section);
+            rows += section.rows();
+        }
+        return batches;
+    }
+
+    /** Returns the sections that are still lacking. */
+    private List<Section> takeCached(
+            List<Section> sections, SetColumn column, BiConsumer<Section, RoaringBitmap> taker) {
+        List<Section> lacking = new ArrayList<>();
+        for (Section section : sections) {
+            RoaringBitmap cached = cache().peek(keyOf(section, column));
+            if (cached == null) {
+                lacking.add(section);
+            } else {
+                taker.accept(section, cached);
+            }
+        }
+        return lacking;
+    }
+
+    private void find(List<Section> sections, SetColumn column, BiConsumer<Section, RoaringBitmap> taker) {
+        Map<Section, RoaringBitmap> rows = new ConcurrentHashMap<>();
+        forEachWorthSaving(sections, section -> {
+            RoaringBitmap saved = Envelope.KEY_ROWS.read(storage.store(), nameOf(section, column), RoaringBitmap.class);
+            if (saved != null) {
+                rows.put(section, saved);
+            }
+        });
+        List<Section> unsaved =
+                sections.stream().filter(section -> !rows.containsKey(section)).toList();
+        rows.putAll(join(unsaved, column));
+        for (Section section : sections) {
+            cache().put(keyOf(section, column), of(section, rows), heapBytes(of(section, rows)));
+        }
+        forEachWorthSaving(
+                unsaved,
+                section -> Envelope.KEY_ROWS.create(storage.store(), nameOf(section, column), of(section, rows)));
+        sections.forEach(section -> taker.accept(section, of(section, rows)));
+    }
+
+    private Map<Section, RoaringBitmap> join(List<Section> sections, SetColumn column) {
+        Map<Section, RoaringBitmap> rows = new LinkedHashMap<>();
+        sections.forEach(section -> rows.put(section, new RoaringBitmap()));
+        Run values = storage.runs().open(Objects.requireNonNull(set.values()));
+        if (column.isKeyColumn()) {
+            joinHashes(values.keys(KeySet.HASH_COLUMN), column, rows);
+        }
+        Section reading =
+                isFloat(column) ? new Section(values, set.size(), values.rows()) : new Section(values, 0, set.size());
+        for (List<Section> batch : batches(sections, Section.MOST_ROWS)) {
+            List<BoundsJoin.Candidates> files = batch.stream()
+                    .map(section -> new BoundsJoin.Candidates(section, withoutKeys(section, column), of(section, rows)))
+                    .toList();
+            BoundsJoin.run(planner, column, reading, files);
+        }
         return rows;
     }
 
-    /** Returns the runs that are still lacking. */
-    private List<Run> takeCached(List<Run> runs, SetColumn column, Map<RunId, RoaringBitmap> rows) {
-        for (Run run : runs) {
-            RoaringBitmap cached = cache().peek(keyOf(run, column));
-            if (cached != null) {
-                rows.put(run.ref().id(), cached);
-            }
-        }
-        return lacking(runs, rows);
-    }
-
-    private static List<Run> lacking(List<Run> runs, Map<RunId, RoaringBitmap> rows) {
-        return runs.stream().filter(run -> !rows.containsKey(run.ref().id())).toList();
-    }
-
-    private void find(List<Run> runs, SetColumn column, Map<RunId, RoaringBitmap> rows) {
-        forEachWorthSaving(runs, run -> {
-            RoaringBitmap saved = Envelope.KEY_ROWS.read(storage.store(), nameOf(run, column), RoaringBitmap.class);
-            if (saved != null) {
-                rows.put(run.ref().id(), saved);
-            }
-        });
-        List<Run> unsaved = lacking(runs, rows);
-        join(unsaved, column, rows);
-        for (Run run : runs) {
-            cache().put(keyOf(run, column), of(run, rows), of(run, rows).getLongSizeInBytes());
-        }
-        forEachWorthSaving(
-                unsaved, run -> Envelope.KEY_ROWS.create(storage.store(), nameOf(run, column), of(run, rows)));
-    }
-
-    private void join(List<Run> runs, SetColumn column, Map<RunId, RoaringBitmap> rows) {
-        Run values = storage.runs().open(Objects.requireNonNull(set.values()));
+    private void joinHashes(KeyIndex hashes, SetColumn column, Map<Section, RoaringBitmap> rows) {
         Cores cores = storage.resources().cores();
-        if (column.isKeyColumn()) {
-            KeyIndex hashes = values.keys(KeySet.HASH_COLUMN);
-            Consumer<Run> join = run -> rows.put(run.ref().id(), HashJoin.rows(hashes, run, column.ordinal(), cores));
-            List<Run> remote = runs.stream().filter(Run::isRemote).toList();
-            cores.forEachBlocking(remote.size(), i -> join.accept(remote.get(i)));
-            lacking(runs, rows).forEach(join);
-        }
-        List<BoundsJoin.Candidates> withoutKeys = new ArrayList<>();
-        for (Run run : runs) {
-            withoutKeys.add(new BoundsJoin.Candidates(
-                    run,
-                    column.isKeyColumn()
-                            ? run.keys(column.ordinal()).rowsWithoutKeys().clone()
-                            : RoaringBitmap.bitmapOfRange(0, run.rows()),
-                    rows.computeIfAbsent(run.ref().id(), unused -> new RoaringBitmap())));
-        }
-        BoundsJoin.run(planner, column, values, withoutKeys);
+        Consumer<List<Section>> join = ofRun -> {
+            RoaringBitmap wanted = new RoaringBitmap();
+            ofRun.forEach(section -> wanted.or(allOf(section)));
+            RoaringBitmap found = HashJoin.rows(hashes, ofRun.get(0).run(), wanted, column.ordinal(), cores);
+            ofRun.forEach(section -> of(section, rows).or(RoaringBitmap.and(found, allOf(section))));
+        };
+        Collection<List<Section>> byRun = rows.keySet().stream()
+                .collect(Collectors.groupingBy(Section::run, LinkedHashMap::new, Collectors.toList()))
+                .values();
+        List<List<Section>> remote =
+                byRun.stream().filter(ofRun -> ofRun.get(0).run().isRemote()).toList();
+        cores.forEachBlocking(remote.size(), i -> join.accept(remote.get(i)));
+        byRun.stream().filter(ofRun -> !ofRun.get(0).run().isRemote()).forEach(join);
+    }
+
+    private static RoaringBitmap withoutKeys(Section section, SetColumn column) {
+        return column.isKeyColumn()
+                ? RoaringBitmap.and(
+                        allOf(section), section.run().keys(column.ordinal()).rowsWithoutKeys())
+                : allOf(section);
+    }
+
+    private static RoaringBitmap allOf(Section section) {
+        return RoaringBitmap.bitmapOfRange(section.firstRow(), section.endRow());
     }
 
     /** Saved rows are derived data: failing to read or write them only costs time. */
-    private void forEachWorthSaving(List<Run> runs, Consumer<Run> call) {
-        List<Run> large = runs.stream()
-                .filter(run -> set.size() >= FEWEST_KEYS_TO_SAVE && run.rows() >= FEWEST_FILES_TO_SAVE)
+    private void forEachWorthSaving(List<Section> sections, Consumer<Section> call) {
+        List<Section> large = sections.stream()
+                .filter(section ->
+                        set.size() >= FEWEST_KEYS_TO_SAVE && section.run().rows() >= FEWEST_FILES_TO_SAVE)
                 .toList();
         storage.resources().cores().forEachBlocking(large.size(), i -> {
             try {
@@ -148,18 +241,29 @@ final class OpenKeySet {
         });
     }
 
-    private static RoaringBitmap of(Run run, Map<RunId, RoaringBitmap> rows) {
-        return Objects.requireNonNull(rows.get(run.ref().id()));
+    private static RoaringBitmap of(Section section, Map<Section, RoaringBitmap> rows) {
+        return Objects.requireNonNull(rows.get(section));
     }
 
-    private RowsKey keyOf(Run run, SetColumn column) {
-        return new RowsKey(storage.store(), id, run.ref().id(), column.isKeyColumn());
+    private RowsKey keyOf(Section section, SetColumn column) {
+        return new RowsKey(storage.store(), id, section.run().ref().id(), section.firstRow(), judgedBy(column));
     }
 
     /** Named after the set, so that cleanup takes both. */
-    private String nameOf(Run run, SetColumn column) {
+    private String nameOf(Section section, SetColumn column) {
         return id.objectName(
-                (column.isKeyColumn() ? "by-keys-" : "by-bounds-") + run.ref().id());
+                "by-" + judgedBy(column) + "-" + section.run().ref().id() + "-" + section.firstRow());
+    }
+
+    private static String judgedBy(SetColumn column) {
+        if (column.isKeyColumn()) {
+            return "keys";
+        }
+        return isFloat(column) ? "floats" : "bounds";
+    }
+
+    private static boolean isFloat(SetColumn column) {
+        return column.leaf().type() == Primitive.FLOAT;
     }
 
     private Cache cache() {

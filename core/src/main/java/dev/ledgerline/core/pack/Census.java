@@ -26,6 +26,9 @@ public final class Census {
     /** A tenth of a second's work. */
     private static final int ROWS_PER_STEP = 1 << 20;
 
+    /** The tallies of all a table's runs share this part of the cache, which lends what open tables retain. */
+    private static final int PART_OF_CACHE = 16;
+
     private final TableLog table;
     private final Lock counting;
     private final AtomicBoolean isQueued = new AtomicBoolean();
@@ -113,10 +116,12 @@ public final class Census {
     private Map<RunId, Tally> advance(Snapshot files, PackingPolicy policy) {
         runs.keySet().retainAll(files.runs().stream().map(LiveRun::id).collect(Collectors.toSet()));
         Map<RunId, Tally> tallies = new HashMap<>();
+        int places = placesPerRun(files);
+        runs.values().forEach(run -> run.shrinkTo(places));
         int rowsLeft = ROWS_PER_STEP;
         for (LiveRun live : files.runs()) {
             RunCensus run = runs.computeIfAbsent(live.id(), id -> new RunCensus(table.storage(), policy));
-            rowsLeft -= run.advance(live, rowsLeft);
+            rowsLeft -= run.advance(live, rowsLeft, places);
             Tally tally = run.tallyOf(live);
             if (tally == null) {
                 break;
@@ -126,6 +131,24 @@ public final class Census {
         retainedBytes =
                 runs.values().stream().mapToLong(RunCensus::retainedBytes).sum();
         return tallies;
+    }
+
+    /** How many partitions each run may remember. A run needs no more places than it has rows. */
+    private int placesPerRun(Snapshot files) {
+        long bytes = table.storage().resources().cache().capacityBytes() / PART_OF_CACHE;
+        // A run has two tallies.
+        long affordable = bytes / (2 * Tally.PARTITION_BYTES);
+        int places = Tally.MOST_PARTITIONS;
+        while (places > 1 && placesTaken(files, places) > affordable) {
+            places /= 2;
+        }
+        return places;
+    }
+
+    private static long placesTaken(Snapshot files, int placesPerRun) {
+        return files.runs().stream()
+                .mapToLong(run -> Math.min(placesPerRun, run.ref().rows()))
+                .sum();
     }
 
     private static Count sum(TableState state, PackingPolicy policy, Map<RunId, Tally> tallies) {

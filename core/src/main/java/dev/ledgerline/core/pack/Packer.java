@@ -38,17 +38,24 @@ public final class Packer {
     private final List<Job> jobs = new CopyOnWriteArrayList<>();
     private volatile @Nullable String problem;
 
-    /** The last version that was found to have no backlog. */
-    private volatile long settledVersion = -1;
+    /** What was last found to have no backlog. */
+    private volatile @Nullable Counted settled;
 
     // Guarded by working.
     private final RestingFiles contested;
     private final RestingFiles unfit;
     private String lastPartition = "";
-    private long fruitlessVersion = -1;
+    private @Nullable Counted fruitless;
     private long nextLookNanos;
     private long nextSmallJobNanos;
     private boolean hasTurn;
+
+    /** Compaction makes no version, but with fewer runs the census has room for partitions that it had left out. */
+    private record Counted(long version, int runs) {
+        static Counted of(TableState state) {
+            return new Counted(state.version(), state.files().runs().size());
+        }
+    }
 
     private final class Job {
         private final JobBoard.Offer<PackJob.Result> offer;
@@ -111,12 +118,12 @@ public final class Packer {
                 && jobs.stream().noneMatch(job -> job.offer.isTaken());
     }
 
-    /** Whether the table may have a backlog. Otherwise {@link #runDue} has nothing to do until the next commit. */
+    /** Whether the table may have a backlog. Otherwise {@link #runDue} has nothing to do until the next commit or compaction. */
     public boolean isBusy() {
         TableState state = table.head().peek();
         return !jobs.isEmpty()
                 || (state.exists()
-                        && state.version() != settledVersion
+                        && !Counted.of(state).equals(settled)
                         && state.definition().hasAutomaticUpkeep());
     }
 
@@ -136,7 +143,7 @@ public final class Packer {
             // One long statement may follow another at once, so the backlog gets a turn between the two.
             hasTurn = (isHeld || hasTurn) && (board.hasWorkers() || !jobs.isEmpty()) && turn.take(OWN_TURN);
             boolean isWanted = !isHeld
-                    && state.version() != fruitlessVersion
+                    && !Counted.of(state).equals(fruitless)
                     && platform.nanoTime() - nextLookNanos >= 0
                     && jobs.stream().allMatch(job -> job.offer.isTaken());
             boolean offered = isWanted && look();
@@ -162,7 +169,7 @@ public final class Packer {
                 if (isOver) {
                     jobs.remove(job);
                     job.offer.close();
-                    fruitlessVersion = -1;
+                    fruitless = null;
                     nextLookNanos = platform.nanoTime();
                 }
             }
@@ -176,7 +183,7 @@ public final class Packer {
 
     private void wakeFiles() {
         for (RestingFiles files : List.of(contested, unfit)) {
-            fruitlessVersion = files.wake() ? -1 : fruitlessVersion;
+            fruitless = files.wake() ? null : fruitless;
         }
         if (unfit.isEmpty()) {
             problem = null;
@@ -190,7 +197,7 @@ public final class Packer {
         Census.Count count = census.step();
         boolean isCounted = count.totals().uncountedFiles() == 0;
         if (isCounted && count.due().isEmpty()) {
-            settledVersion = count.state().version();
+            settled = Counted.of(count.state());
         }
         if (count.due().isEmpty() || !mayHaveWorkers(count.state()) || contested.isFull() || unfit.isFull()) {
             return false;
@@ -198,7 +205,7 @@ public final class Packer {
         Picker picker = new Picker(table.storage(), count, this::isFree);
         String reached = picker.pickAfter(lastPartition);
         if (picker.files().isEmpty()) {
-            fruitlessVersion = isCounted ? count.state().version() : -1;
+            fruitless = isCounted ? Counted.of(count.state()) : null;
             return false;
         } else if (!picker.isFull()) {
             if (nowNanos - nextSmallJobNanos < 0) {

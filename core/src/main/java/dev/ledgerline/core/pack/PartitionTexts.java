@@ -3,23 +3,44 @@ package dev.ledgerline.core.pack;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryCursor;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Gives entries' partition values as JSON, and decodes each of a part's only once. Not thread-safe. */
+/** Tells entries' partitions apart, and decodes each of a part's only once. Not thread-safe. */
 final class PartitionTexts {
-    private final Map<Integer, String> byId = new HashMap<>();
+    private static final int LONGEST_KEY_BYTES = 64;
+    private static final int MOST_REMEMBERED = 4096;
+
+    private final Map<Integer, String> keysById = new HashMap<>();
     private @Nullable BytesVector dictionary;
 
-    String of(EntryCursor file) {
+    /** The partition values as JSON. */
+    static String of(EntryCursor file) {
+        byte[] text = file.partitionDictionary().get(file.partitionId());
+        return text.length == 0 ? "{}" : new String(text, StandardCharsets.UTF_8);
+    }
+
+    /** That text, or a digest of it if it is long. */
+    String keyOf(EntryCursor file) {
         BytesVector texts = file.partitionDictionary();
-        if (texts != dictionary) {
+        if (texts != dictionary || keysById.size() == MOST_REMEMBERED) {
             dictionary = texts;
-            byId.clear();
+            keysById.clear();
         }
-        return byId.computeIfAbsent(
-                file.partitionId(),
-                id -> texts.length(id) == 0 ? "{}" : new String(texts.get(id), StandardCharsets.UTF_8));
+        return keysById.computeIfAbsent(
+                file.partitionId(), id -> texts.length(id) <= LONGEST_KEY_BYTES ? of(file) : digest(texts.get(id)));
+    }
+
+    private static String digest(byte[] text) {
+        try {
+            return Base64.getEncoder()
+                    .encodeToString(MessageDigest.getInstance("SHA-256").digest(text));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

@@ -131,7 +131,7 @@ final class Picker {
                 int tier = policy.tierOf(file.size());
                 if (policy.settings().isSmall(file.size())
                         && tier >= firstTier
-                        && texts.of(file).equals(partition)
+                        && texts.keyOf(file).equals(partition)
                         && isFree.test(file.path())) {
                     boolean isExternal = (file.flags() & RowBatch.EXTERNAL) != 0;
                     DeletionVector vector = vectors.read(opened, file.row(), file.flags());
@@ -139,7 +139,9 @@ final class Picker {
                             file.path(),
                             file.size(),
                             file.modificationTime(),
-                            partition,
+                            files.isEmpty()
+                                    ? PartitionTexts.of(file)
+                                    : files.get(0).partition(),
                             isExternal,
                             vector == null ? null : vector.toJson()));
                     sum.add(tier, file.size(), file.row(), 1);

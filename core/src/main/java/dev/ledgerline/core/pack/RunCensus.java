@@ -54,8 +54,19 @@ final class RunCensus {
         return FIXED_BYTES + base.retainedBytes() + tally.retainedBytes();
     }
 
-    /** Catches up with a later state of the run. Returns how many rows it read for the first time, at most {@code mostRows}. */
-    int advance(LiveRun live, int mostRows) {
+    /** Forgets all but so many partitions. */
+    void shrinkTo(int places) {
+        base = base.within(places);
+        tally = tally.within(places);
+    }
+
+    /**
+     * Catches up with a later state of the run.
+     *
+     * @param places how many partitions it may remember afterwards
+     * @return how many rows it read for the first time, at most {@code mostRows}
+     */
+    int advance(LiveRun live, int mostRows, int places) {
         int rows = live.ref().rows();
         if (live.liveRows() == 0) {
             rebase(Tally.NONE, rows);
@@ -76,11 +87,12 @@ final class RunCensus {
             tally = changed(tally, live, RoaringBitmap.andNot(live.dead().recent(), recent), -1);
             recent = live.dead().recent();
         }
-        if (countedRows == rows && tally.isUsedUp()) {
+        if (countedRows == rows && tally.isUsedUp(places)) {
             RoaringBitmap left = RoaringBitmap.bitmapOfRange(0, rows);
             live.dead().mask(storage).removeFrom(left);
             tally = changed(Tally.NONE, live, left, 1);
         }
+        shrinkTo(places);
         return fresh;
     }
 
@@ -144,6 +156,6 @@ final class RunCensus {
         DeadRows.Saved bitmap = live.dead().saved();
         UpkeepSettings settings = policy.settings();
         return (bitmap == null ? live.id() : bitmap.id())
-                .objectName((settings.isAutomatic() ? "tiers-" : "sizes-") + settings.targetFileBytes());
+                .objectName((settings.isAutomatic() ? "tiers-by-key-" : "sizes-") + settings.targetFileBytes());
     }
 }

@@ -7,12 +7,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The sizes of some files of one run.
  *
- * @param partitions the small files by their partition values as JSON; empty unless upkeep is automatic
+ * @param partitions the small files by {@link PartitionTexts#keyOf}; empty unless upkeep is automatic
  * @param isPartial whether partitions with few files were left out, to bound memory
  */
 record Tally(
@@ -21,18 +22,39 @@ record Tally(
         @Tag("p") Map<String, Tiers> partitions,
         @Tag("x") boolean isPartial) {
     static final Tally NONE = new Tally(0, 0, Map.of(), false);
-    private static final int MOST_PARTITIONS = 512;
-    private static final int PARTITION_BYTES = 200;
+    static final int MOST_PARTITIONS = 1024;
+
+    /** A map's entry, its key and its {@link Tiers}. */
+    static final int PARTITION_BYTES = 300;
 
     long retainedBytes() {
-        return partitions.keySet().stream()
-                .mapToLong(values -> PARTITION_BYTES + values.length())
-                .sum();
+        return (long) PARTITION_BYTES * partitions.size();
     }
 
-    /** Whether so many partitions have been packed that those left out should take their place. */
-    boolean isUsedUp() {
-        return isPartial && partitions.size() < MOST_PARTITIONS / 2;
+    /** Whether so many of its {@code places} are free that the partitions left out should take them. */
+    boolean isUsedUp(int places) {
+        return isPartial && 2 * partitions.size() < places;
+    }
+
+    /** Keeps the partitions with the most files. */
+    Tally within(int places) {
+        if (partitions.size() <= places) {
+            return this;
+        }
+        Map<String, Tiers> kept = new TreeMap<>(partitions);
+        keepFullest(kept, tiers -> tiers.filesFrom(0), places);
+        return new Tally(bytes, smallFiles, kept, true);
+    }
+
+    /** Ties go by the key, so that like runs keep the same partitions, and their few files of each add up. */
+    private static <T> void keepFullest(Map<String, T> partitions, ToLongFunction<T> files, int places) {
+        partitions.entrySet().stream()
+                .sorted(Comparator.<Map.Entry<String, T>>comparingLong(entry -> -files.applyAsLong(entry.getValue()))
+                        .thenComparing(Map.Entry::getKey))
+                .skip(places)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(partitions::remove);
     }
 
     /** Changes a tally by the rows that it is shown. Not thread-safe. */
@@ -62,7 +84,7 @@ record Tally(
                 if (policy.settings().isSmall(file.size())) {
                     smallFiles += sign;
                     if (policy.settings().isAutomatic()) {
-                        countIn(texts.of(file), file, sign);
+                        countIn(texts.keyOf(file), file, sign);
                     }
                 }
             }
@@ -76,13 +98,7 @@ record Tally(
                 partitions.remove(partition);
             } else if (partitions.size() == 2 * MOST_PARTITIONS) {
                 isPartial = true;
-                partitions.entrySet().stream()
-                        .sorted(Comparator.comparingLong(
-                                entry -> entry.getValue().files()))
-                        .limit(MOST_PARTITIONS)
-                        .map(Map.Entry::getKey)
-                        .toList()
-                        .forEach(partitions::remove);
+                keepFullest(partitions, Tiers.Sum::files, MOST_PARTITIONS);
             }
         }
 

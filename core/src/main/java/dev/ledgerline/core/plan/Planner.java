@@ -31,11 +31,13 @@ public final class Planner implements AutoCloseable {
     private final MemoryBudget budget;
     private final ConditionMemory conditions;
     private final Allowance selections;
+    private final KeySetMemory keySetMemory;
 
     public Planner(Resources resources) {
         this.context = new PlanContext(resources);
         this.budget = resources.memory();
         this.conditions = new ConditionMemory(resources);
+        this.keySetMemory = KeySetMemory.of(resources);
         this.selections = new Allowance(
                 "checking commits against what they read",
                 resources.cache().capacityBytes() / SELECTIONS_PART_OF_CACHE,
@@ -132,6 +134,10 @@ public final class Planner implements AutoCloseable {
 
     private static long liveFiles(List<MaskedRun> files) {
         return files.stream().mapToLong(MaskedRun::liveRows).sum();
+    }
+
+    public KeySetMemory keySetMemory() {
+        return keySetMemory;
     }
 
     public Indexes indexes() {

@@ -57,8 +57,9 @@ final class SectionPruner {
     @Nullable
     Found prune(Rule rule, KeyRange range, RowMask dead) {
         Run run = section.run();
-        firstRow = Math.max(section.firstRow(), range.firstRow(run));
-        endRow = firstRow < section.endRow() ? Math.min(section.endRow(), range.endRow(run)) : firstRow;
+        firstRow = Math.max(Math.max(section.firstRow(), dead.liveFrom()), range.firstRow(run));
+        int liveUntil = Math.min(section.endRow(), dead.liveUntil());
+        endRow = firstRow < liveUntil ? Math.min(liveUntil, range.endRow(run)) : firstRow;
         Probe probe = firstRow < endRow ? probe(rule) : Probe.NOTHING;
         if (probe == Probe.NOTHING) {
             return postponed ? null : new Found(runNumber, run, List.of(), new RoaringBitmap());

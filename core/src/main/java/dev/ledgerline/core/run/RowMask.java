@@ -38,6 +38,16 @@ public interface RowMask {
 
     int count();
 
+    /** All rows before this one are dead. */
+    default int liveFrom() {
+        return 0;
+    }
+
+    /** All rows from this one on are dead. */
+    default int liveUntil() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Takes the dead rows out of {@code rows}. */
     void removeFrom(RoaringBitmap rows);
 

@@ -1,8 +1,10 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.cache.CachedObject;
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
+import dev.ledgerline.core.store.Store;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,12 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     }
 
     abstract String name();
+
+    /** The store that holds it, unless it is inline. */
+    @Nullable
+    Store place() {
+        return null;
+    }
 
     /** Points {@code into} at a range of the object, which may have been read into {@code buffer}. */
     abstract void read(long offset, int length, ByteSink buffer, ByteSource into);
@@ -69,11 +77,11 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     }
 
     final CorruptException corrupt(String problem) {
-        return new CorruptException(name(), problem);
+        return Spill.unlessSpilled(place(), new CorruptException(name(), problem));
     }
 
     final CorruptException corrupt(MalformedException cause) {
-        return new CorruptException(name(), String.valueOf(cause.getMessage()), cause);
+        return Spill.unlessSpilled(place(), new CorruptException(name(), String.valueOf(cause.getMessage()), cause));
     }
 
     /** One of the sections that a footer lists, decoded and kept. */

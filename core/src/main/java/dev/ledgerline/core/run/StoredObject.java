@@ -50,6 +50,11 @@ final class StoredObject extends RunObject {
     }
 
     @Override
+    Store place() {
+        return store;
+    }
+
+    @Override
     String name() {
         String known = name;
         if (known == null) {

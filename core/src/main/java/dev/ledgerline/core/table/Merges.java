@@ -17,6 +17,7 @@ import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.ReadCheck;
 import dev.ledgerline.core.keyset.KeySets;
+import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.merge.FormerMerges;
 import dev.ledgerline.core.merge.MergeObjects;
@@ -29,7 +30,6 @@ import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.plan.Splits;
 import dev.ledgerline.core.prefetch.IndexAhead;
-import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
@@ -130,14 +130,14 @@ public final class Merges {
     private Planned plan(TableState head, MergeRequest request) {
         long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
         table.versions().requireRetained(head, readVersion);
-        try (HeldCondition where = planner.parse(request.where(), ReadCheck.columnsOf(table, head, readVersion))) {
-            List<MaskedRun> files = new KeySets(storage, planner)
-                    .narrow(storage.open(table.at(head, readVersion).files().forPlans()), where.condition());
+        try (HeldCondition where = planner.parse(request.where(), ReadCheck.columnsOf(table, head, readVersion));
+                NarrowedFiles narrowed = new KeySets(storage, planner)
+                        .narrow(storage.open(table.at(head, readVersion).files().forPlans()), where.condition())) {
             long oldestSlot = KeySets.oldestSlot(where.condition(), head.slot());
             if (!TableLog.isFresh(head, oldestSlot)) {
                 throw LedgerlineException.badRequest("A key set of this merge has expired: send its keys again.");
             }
-            Splits splits = planner.split(files, where.condition(), request.tasks());
+            Splits splits = planner.split(narrowed.files(), where.condition(), request.tasks());
             return new Planned(new MergePlan(request, readVersion, splits.files(), splits.ranges()), oldestSlot);
         }
     }

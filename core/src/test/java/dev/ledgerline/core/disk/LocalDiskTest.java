@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.Upload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -118,6 +119,22 @@ class LocalDiskTest {
             second.create("b", ByteBuffer.allocate(300_000));
             assertFailsWith(
                     ErrorCode.SPILL_CAP_EXCEEDED, "cap of", () -> merge.create("b", ByteBuffer.allocate(600_000)));
+        }
+    }
+
+    @Test
+    void aCommitThatUpkeepCrowdsOutIsToldToTryAgain() {
+        try (Spill sort = disk.newSortSpill();
+                Spill merge = disk.newSpill();
+                Spill index = IoClass.UPKEEP.call(disk::newSpill)) {
+            index.create("a", ByteBuffer.allocate(500_000));
+            sort.create("a", ByteBuffer.allocate(400_000));
+
+            for (Spill spill : List.of(sort, merge)) {
+                assertFailsWith(ErrorCode.BUSY, "upkeep", () -> spill.create("b", ByteBuffer.allocate(300_000)));
+                assertFailsWith(
+                        ErrorCode.SPILL_CAP_EXCEEDED, "cap of", () -> spill.create("b", ByteBuffer.allocate(800_000)));
+            }
         }
     }
 

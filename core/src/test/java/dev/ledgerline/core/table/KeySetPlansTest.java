@@ -8,12 +8,25 @@ import static dev.ledgerline.core.table.KeyedFiles.withoutKeys;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KeySetInfo;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.index.Section;
+import dev.ledgerline.core.keyset.KeySet;
+import dev.ledgerline.core.keyset.NarrowedFiles;
+import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.plan.Explanation;
+import dev.ledgerline.core.plan.KeyRange;
+import dev.ledgerline.core.plan.KeySetMemory;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,6 +148,127 @@ class KeySetPlansTest {
         fixture.store.delete(List.of(name));
         fixture.store.create(name, ByteBuffer.wrap(content));
         fixture.restart();
+    }
+
+    @Test
+    void aSetKeepsWhatItsListWouldOnBothSidesOfAWidening() {
+        try (TableFixture fixture =
+                new TableFixture(1, TableDefinition.of(List.of(Field.of("x", Primitive.FLOAT)), List.of()))) {
+            String file = """
+                    {"add":{"path":"%s","size":1,"stats":{"minValues":{"x":%s},"maxValues":{"x":%2$s}}}}
+                    """;
+            Table table = fixture.table();
+            commit(table, file.formatted("float", "0.1") + file.formatted("other", "9.9"), CommitOptions.NONE);
+            View narrow = table.read(At.newest());
+            KeySetInfo before = keySet(table, "x", "0.1 3.3");
+            table.alter(TableChange.of(ColumnChanges.widening("x", Primitive.DOUBLE)));
+            commit(table, file.formatted("double", "0.1"), CommitOptions.NONE);
+
+            for (KeySetInfo set : List.of(before, keySet(table, "x", "0.1 3.3"))) {
+                assertThat(set.keys()).isEqualTo(2);
+                assertThat(plan(
+                                fixture.ledger(),
+                                new MergeTask(narrow, set.where(), narrow.definition(), KeyRange.ALL)))
+                        .containsExactly("float");
+                assertThat(plan(fixture.ledger(), set.where()))
+                        .contains("double")
+                        .isEqualTo(plan(fixture.ledger(), "x IN (0.1, 3.3)"));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BINARY, 1", "BINARY, 1023", "STRING, 400", "STRING, 1023"})
+    void aPartitionIsJudgedOnItsWholeValue(Primitive type, int sharedBytes) {
+        List<Field> columns = List.of(Field.of("id", Primitive.LONG), Field.of("p", type));
+        try (TableFixture fixture = new TableFixture(1, TableDefinition.of(columns, List.of("p")))) {
+            String shared = "x".repeat(sharedBytes);
+            for (String last : List.of("a", "b", "c")) {
+                commit(fixture.table(), """
+                        {"add":{"path":"%s","size":1,"partitionValues":{"p":"%s"}}}
+                        """.formatted(last, shared + last), CommitOptions.NONE);
+            }
+            String values = '"' + shared + "b\" \"" + shared + "c".repeat(9000) + '"';
+
+            assertThat(plan(
+                            fixture.ledger(),
+                            keySet(fixture.table(), "p", values).where()))
+                    .containsExactly("b");
+        }
+    }
+
+    @Test
+    void aFloatingSetThatDoesNotSayHowItReadItsValuesIsRefused() {
+        try (TableFixture fixture = mixed()) {
+            String where = keySet(fixture.table(), "kg", "0.1").where();
+            String name = fixture.objects("runs/").get(0);
+            KeySet set = Envelope.KEY_SET.read(fixture.store, name, KeySet.class);
+            replace(fixture, name, Envelope.KEY_SET.seal(new KeySet(set.column(), set.values(), null)));
+
+            assertRefused(ErrorCode.BAD_REQUEST, () -> plan(fixture.ledger(), where))
+                    .hasMessageContaining("Send its keys again");
+        }
+    }
+
+    @Test
+    void anExplanationCountsAllLiveFilesAndNamesTheSet() {
+        try (TableFixture fixture = mixed()) {
+            View view = fixture.table().read(At.newest());
+            Condition where = Condition.parse(keySet(fixture.table(), 8, 9, 10).where() + " AND kg < 5", MIXED);
+            try (NarrowedFiles narrowed = fixture.table().keySets().narrow(view.files(), where)) {
+                Explanation told = narrowed.explain(where);
+
+                assertThat(List.of(told.files(), told.liveFiles())).containsExactly(1L, 2L);
+                assertThat(told.terms())
+                        .map(term -> term.column() + " " + term.judgedOn() + " " + term.ranges())
+                        .containsExactly("id keys 3", "kg values 1");
+            }
+        }
+    }
+
+    @Test
+    void aRunOfSeveralSectionsIsJoinedInCountedMemoryAndItsRowsSpill() {
+        try (TableFixture fixture = new TableFixture(1, KEYED)) {
+            int files = Section.MOST_ROWS + 5000;
+            StringBuilder lines = new StringBuilder();
+            Set<String> expected = new HashSet<>();
+            for (int i = 0; i < files; i++) {
+                String path = "f" + i;
+                lines.append("{\"add\":{\"size\":1,\"path\":\"" + path + "\",");
+                lines.append(
+                        i % 3 == 0
+                                ? "\"keys\":{\"id\":[" + i % 50 + "]}}}\n"
+                                : "\"stats\":{\"minValues\":{\"id\":" + i % 50 + "}}}}\n");
+                if (i % 50 == 0) {
+                    expected.add(path);
+                }
+            }
+            commit(fixture.table(), lines.toString(), CommitOptions.NONE);
+            String where = keySet(
+                            fixture.table(), LongStream.rangeClosed(-2000, 0).toArray())
+                    .where();
+            KeySetMemory memory = fixture.ledger().planner().keySetMemory();
+            LocalDisk disk = fixture.ledger().resources().disk();
+
+            try (Allowance.Share unused = memory.joins().take(Long.MAX_VALUE)) {
+                assertRefused(ErrorCode.BUSY, () -> plan(fixture.ledger(), where));
+            }
+            try (Allowance.Share unused = memory.results().take(Long.MAX_VALUE);
+                    NarrowedFiles held = fixture.table()
+                            .keySets()
+                            .narrow(fixture.table().read(At.newest()).files(), Condition.parse(where, KEYED))) {
+                assertThat(held.files().get(0).liveRows()).isEqualTo(expected.size());
+                assertThat(disk.spillBytes()).isPositive();
+                assertThat(plan(fixture.ledger(), where)).isEqualTo(expected);
+            }
+            assertThat(plan(fixture.ledger(), where)).isEqualTo(expected);
+            assertThat(disk.spillBytes()
+                            + memory.joins().usedBytes()
+                            + memory.results().usedBytes())
+                    .isZero();
+            fixture.restart();
+            assertThat(plan(fixture.ledger(), where)).isEqualTo(expected);
+        }
     }
 
     private static TableFixture mixed() {

@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.KeySetInfo;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.keyset.KeySetBuilder;
+import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -76,12 +77,9 @@ final class KeyedFiles {
     static Set<String> plan(Ledger ledger, MergeTask task) {
         Condition where = Condition.parse(task.where(), task.columns());
         View all = task.view();
-        View narrowed = new View(
-                all.tableId(),
-                all.version(),
-                all.time(),
-                all.definition(),
-                ledger.table(TableFixture.NAME).keySets().narrow(all.files(), where, task.range()));
-        return TableFixture.plan(ledger, narrowed, where, task.range()).keySet();
+        try (NarrowedFiles kept = ledger.table(TableFixture.NAME).keySets().narrow(all.files(), where, task.range())) {
+            View narrowed = new View(all.tableId(), all.version(), all.time(), all.definition(), kept.files());
+            return TableFixture.plan(ledger, narrowed, where, task.range()).keySet();
+        }
     }
 }

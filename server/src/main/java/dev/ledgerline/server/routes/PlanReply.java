@@ -4,6 +4,7 @@ import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.PlanFormat;
 import dev.ledgerline.core.plan.Planner;
@@ -68,8 +69,8 @@ final class PlanReply {
         if (condition.keySets().isEmpty()) {
             return view.files();
         }
-        List<MaskedRun> files = table.keySets().narrow(view.files(), condition, range);
-        exchange.own(table.keySets().reserveFor(files));
-        return files;
+        NarrowedFiles narrowed = table.keySets().narrow(view.files(), condition, range);
+        exchange.own(narrowed);
+        return narrowed.files();
     }
 }

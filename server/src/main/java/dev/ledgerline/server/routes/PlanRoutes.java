@@ -4,6 +4,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.api.SplitPlan;
+import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.Planner;
@@ -120,10 +121,9 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
     /** A {@link SplitPlan}. */
     private Listing.Source split(Table table, View view, @Nullable String sql, int filesPerSplit) {
         Splits splits;
-        try (HeldCondition where = planner().parse(sql, view.definition())) {
-            splits = planner()
-                    .splitEvery(
-                            table.keySets().narrow(view.files(), where.condition()), where.condition(), filesPerSplit);
+        try (HeldCondition where = planner().parse(sql, view.definition());
+                NarrowedFiles narrowed = table.keySets().narrow(view.files(), where.condition())) {
+            splits = planner().splitEvery(narrowed.files(), where.condition(), filesPerSplit);
         }
         return new JsonList(
                 "\"version\":" + view.version() + ",\"files\":" + splits.files() + ",",
@@ -140,9 +140,9 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
             Table table = tables.open(exchange);
             Object explanation = table.reading(new At(request.version(), request.timestamp(), request.tag()), view -> {
                 exchange.setHeader("Ledgerline-Version", view.version());
-                try (HeldCondition where = planner().parse(request.where(), view.definition())) {
-                    return planner()
-                            .explain(table.keySets().narrow(view.files(), where.condition()), where.condition());
+                try (HeldCondition where = planner().parse(request.where(), view.definition());
+                        NarrowedFiles narrowed = table.keySets().narrow(view.files(), where.condition())) {
+                    return narrowed.explain(where.condition());
                 }
             });
             exchange.sendJson(200, explanation);

@@ -2,11 +2,11 @@ package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.Summary;
 import dev.ledgerline.api.SummaryRequest;
+import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.plan.Summarizer;
-import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.server.admission.Admission;
@@ -30,14 +30,14 @@ record SummaryRoutes(Tables tables, Admission lanes) {
 
     private Summary summary(Table table, View view, SummaryRequest request) {
         Planner planner = tables.ledger().planner();
-        try (HeldCondition where = planner.parse(request.where(), view.definition())) {
-            List<MaskedRun> files = table.keySets().narrow(view.files(), where.condition());
+        try (HeldCondition where = planner.parse(request.where(), view.definition());
+                NarrowedFiles narrowed = table.keySets().narrow(view.files(), where.condition())) {
             return Summarizer.summarize(
                     view.definition(),
                     view.version(),
                     request,
                     tables.resources().memory(),
-                    visitor -> planner.forEach(files, where.condition(), KeyRange.ALL, visitor));
+                    visitor -> planner.forEach(narrowed.files(), where.condition(), KeyRange.ALL, visitor));
         }
     }
 }
