@@ -284,6 +284,21 @@ class NullListsTest(unittest.TestCase):
             self.assertRaisesRegex(BadRequestError, file.name + ".* null list", table.load().scan().to_arrow)
             self.assertEqual(table.load().scan(selected_fields=("id",)).count(), len(found) + len(null))
 
+    def test_lists_that_are_not_selected_or_not_rebuilt_stop_no_read(self) -> None:
+        boxes = {"type": "array", "elementType": {"type": "struct", "fields": [{"name": "w", "type": "long"}]}}
+        order = {"type": "struct", "fields": [{"name": "n", "type": "long"}, {"name": "boxes", "type": boxes}]}
+        table = Fixture({"order": order, "shelves": {"type": "array", "elementType": boxes}}, [])
+        lists = [None, [{"w": 3}]]
+        table.add(pa.table({"order": [{"n": 1, "boxes": each} for each in lists], "shelves": [lists, None]}))
+
+        def read(name: str) -> list[object]:
+            return list(table.load().scan(selected_fields=(name,), case_sensitive=False).to_arrow()[0].to_pylist())
+
+        self.assertEqual(read("order.n"), [{"n": 1}] * 2)
+        self.assertEqual(read("shelves"), [lists, None])
+        for name in ("*", "order", "ORDER.Boxes", "order.boxes.w", "order.boxes.element.w"):
+            self.assertRaisesRegex(BadRequestError, "null list", read, name)
+
     def test_an_append_is_refused_if_it_may_have_had_one(self) -> None:
         for table, (_, empty, null) in self.cases():
             self.assertRaisesRegex(BadRequestError, "may have been null", table.load().append, null)
@@ -651,6 +666,23 @@ class PyIcebergTest(unittest.TestCase):
 
         self.assertRaisesRegex(BadRequestError, "cookie", loaded.scan().to_arrow)
         self.assertEqual(loaded.scan(snapshot_id=1).count(), 1)
+
+    def test_a_scan_has_a_cookie_while_another_thread_is_taking_in_a_loads_reply(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        table.add(pa.table({"id": [1]}))
+        loaded: Any = table.load()
+        table.add(pa.table({"id": [2]}))
+        cookies = loaded.catalog._session.cookies
+        # A client drops the expired cookies first, and stores the new ones later.
+        cookies.set_cookie = lambda cookie: None
+        loaded.catalog.load_table(loaded.name())
+        del cookies.set_cookie
+
+        self.assertEqual(loaded.scan().count(), 1)
+        for rows in (3, 4, 5):
+            table.add(pa.table({"id": [rows]}))
+            self.assertEqual(loaded.refresh().scan().count(), rows)
+        self.assertLessEqual(len(cookies), 2)
 
     def test_asking_whether_a_table_exists_does_not_load_it_again(self) -> None:
         loaded = self.load_and_replace()

@@ -28,12 +28,12 @@ public enum StructLists {
         this.levelOffset = levelOffset;
     }
 
-    /** Whether a type has a list or a map of structs, at any depth. */
+    /** Whether a type has a list or a map of structs. PyIceberg leaves alone what lies in any other list or map. */
     public static boolean areIn(DataType type) {
         if (type instanceof DataType.Array array) {
-            return array.elementType() instanceof DataType.Struct || areIn(array.elementType());
+            return array.elementType() instanceof DataType.Struct;
         } else if (type instanceof DataType.Map map) {
-            return map.valueType() instanceof DataType.Struct || areIn(map.valueType()) || areIn(map.keyType());
+            return map.valueType() instanceof DataType.Struct;
         }
         return type instanceof DataType.Struct struct
                 && struct.fields().stream().anyMatch(field -> areIn(field.type()));
@@ -48,7 +48,7 @@ public enum StructLists {
         Map<List<String>, BitSet> levelsByLeaf = new HashMap<>();
         FileColumn.of(footer.schema())
                 .children()
-                .forEach(each -> collect(each, List.of(), 0, new BitSet(), levelsByLeaf));
+                .forEach(each -> collect(each, List.of(), 0, false, new BitSet(), levelsByLeaf));
         boolean[] found = {false};
         StoredFooter again = StoredFooter.of(
                 pages.store(), pages.name(), size, StoredFooter.SMALL_SCHEMA_BYTES, Set.of(column), chunk -> {
@@ -63,6 +63,7 @@ public enum StructLists {
             FileColumn node,
             List<String> above,
             int levelAbove,
+            boolean inOtherList,
             BitSet sought,
             Map<List<String>, BitSet> levelsByLeaf) {
         List<String> path = new ArrayList<>(above);
@@ -71,14 +72,15 @@ public enum StructLists {
         boolean isOptional = repetition == FieldRepetitionType.OPTIONAL;
         int level = levelAbove + (isOptional || repetition == FieldRepetitionType.REPEATED ? 1 : 0);
         List<FileColumn> members = membersOf(node);
-        if (isOptional && !members.isEmpty() && isStruct(members.get(members.size() - 1))) {
+        boolean isLeftAlone = inOtherList || (!members.isEmpty() && !isStruct(members.get(members.size() - 1)));
+        if (isOptional && !members.isEmpty() && !isLeftAlone) {
             sought.set(level + levelOffset);
         }
         if (node.children().isEmpty() && !sought.isEmpty()) {
             levelsByLeaf.put(path, sought);
         }
         for (int i = 0; i < node.children().size(); i++) {
-            collect(node.children().get(i), path, level, i == 0 ? sought : new BitSet(), levelsByLeaf);
+            collect(node.children().get(i), path, level, isLeftAlone, i == 0 ? sought : new BitSet(), levelsByLeaf);
         }
     }
 

@@ -53,12 +53,16 @@ record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
     }
 
     private static void requireMoveToLast(JsonNode update, List<JsonNode> snapshots) {
+        requirePlainMain(update);
+        if (snapshots.isEmpty() || idOf(update) != idOf(snapshots.get(snapshots.size() - 1))) {
+            throw refusal("a rollback");
+        }
+    }
+
+    static void requirePlainMain(JsonNode update) {
         if (!update.path("ref-name").asText().equals("main")
                 || !update.path("type").asText().equals("branch")) {
             throw refusal("a branch or a tag");
-        }
-        if (snapshots.isEmpty() || idOf(update) != idOf(snapshots.get(snapshots.size() - 1))) {
-            throw refusal("a rollback");
         }
         update.forEachEntry((name, value) -> {
             if (!REF_FIELDS.contains(name) && !value.isNull()) {

@@ -104,11 +104,16 @@ final class FileCheck {
     }
 
     /**
+     * @param lists the columns in which a list or a map of structs is read
      * @param filtered the columns of the filter, which need not be among the {@code selected} ones
      * @param testedForNull the leaves whose nulls the filter asks for
      */
     CheckedPage requireReadable(
-            Collection<Selection> files, BitSet selected, BitSet filtered, Set<List<String>> testedForNull) {
+            Collection<Selection> files,
+            BitSet selected,
+            BitSet lists,
+            BitSet filtered,
+            Set<List<String>> testedForNull) {
         Map<RunId, CheckedRows> checked = check(files);
         Predicate<Hazard> matters = hazard -> matters(hazard, selected, filtered)
                 && (hazard.cause() != Hazard.Cause.NULL_DICTIONARY || testedForNull.contains(hazard.leaf()));
@@ -116,7 +121,7 @@ final class FileCheck {
         requireNoHazard(files, checked, matters);
         if (reader == Reader.PYICEBERG) {
             requirePartitionValues(files, checked, selected, filtered);
-            new NullLists(resources, readers, table).requireNoneRead(files, selected, this::folderOf);
+            new NullLists(resources, readers, table).requireNoneRead(files, lists, this::folderOf);
             return new CheckedPage(checked, Map.of());
         }
         Map<RunId, RoaringBitmap> misplaced = new HashMap<>();

@@ -173,6 +173,11 @@ public final class IcebergCatalog {
             if (!name.at().isNewest()) {
                 throw AppendRequest.refusal("a change to an earlier version");
             }
+            MoveOfMain move = MoveOfMain.of(body);
+            if (move != null) {
+                confirm(exchange, name.open(ledger, exchange), move);
+                return;
+            }
             AppendRequest request = AppendRequest.of(body);
             if (request.isFromKafkaConnect()) {
                 name.withFormerToo(ledger, exchange, table -> append(exchange, table, request));
@@ -187,9 +192,25 @@ public final class IcebergCatalog {
         OwnSnapshot own = new OwnSnapshot(
                 request.head(), appends.commit(table, request, exchange.access().sender(), isPyIceberg));
         own.remember(exchange, LoadedVersion.pathOf(exchange, OUR_TABLES));
+        sendCommitted(exchange, table, table.describeWithMarks(At.newest()), own);
+    }
+
+    private void confirm(Exchange exchange, Table table, MoveOfMain move) {
         MarkedVersion version = table.describeWithMarks(At.newest());
+        OwnSnapshot own = OwnSnapshot.of(exchange);
+        move.requirements().requireSameTable(table.name(), version.info());
+        move.requireDone(version.info(), own);
+        move.requirements().requireSameNumbers(version.info(), Reader.isPyIceberg(exchange));
+        sendCommitted(exchange, table, version, own);
+    }
+
+    private void sendCommitted(Exchange exchange, Table table, MarkedVersion version, @Nullable OwnSnapshot own) {
         LoadedVersion.remember(exchange, OUR_TABLES, version.info());
-        send(exchange, table, version, new Audience(TableMetadata.RECENT_SNAPSHOTS, isPyIceberg, true, own));
+        send(
+                exchange,
+                table,
+                version,
+                new Audience(TableMetadata.RECENT_SNAPSHOTS, Reader.isPyIceberg(exchange), true, own));
     }
 
     private void send(Exchange exchange, Table table, MarkedVersion version, Audience audience) {

@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpCookie;
 
 /**
@@ -40,8 +41,14 @@ final class LoadedVersion {
     static void remember(Exchange exchange, String tables, TableInfo loaded) {
         String path = pathOf(exchange, tables);
         String name = PREFIX + loaded.version();
+        // A client takes in a reply's cookies one by one. So the last one stays, for its other threads' plans
+        // meanwhile.
+        long last = versionsIn(sent(exchange), loaded)
+                .filter(version -> version <= loaded.version())
+                .max(Long::compare)
+                .orElse(loaded.version());
         for (HttpCookie earlier : sent(exchange)) {
-            if (!earlier.getName().equals(name)) {
+            if (!earlier.getName().equals(name) && !earlier.getName().equals(PREFIX + last)) {
                 exchange.addCookie(HttpCookie.build(earlier.getName(), "")
                         .path(path)
                         .maxAge(0)
@@ -57,11 +64,7 @@ final class LoadedVersion {
     /** Empty for a client that keeps no cookies. Refuses one that has loaded only an earlier table of the name. */
     static Optional<At> of(Exchange exchange, TableInfo table) {
         List<HttpCookie> sent = sent(exchange);
-        Optional<At> loaded = sent.stream()
-                .filter(cookie -> cookie.getValue().equals(table.id()))
-                .map(cookie -> Long.parseLong(cookie.getName().substring(PREFIX.length())))
-                .max(Long::compare)
-                .map(At::version);
+        Optional<At> loaded = versionsIn(sent, table).max(Long::compare).map(At::version);
         if (loaded.isEmpty() && !sent.isEmpty()) {
             throw LedgerlineException.badRequest("The table '" + exchange.table()
                     + "' has been dropped and created anew since it was loaded. Load it again.");
@@ -76,6 +79,12 @@ final class LoadedVersion {
                     "The request lacks the cookie that tells which version was loaded. Have any"
                             + " proxy keep cookies and the path, or give the scan a snapshot id.");
         }
+    }
+
+    private static Stream<Long> versionsIn(List<HttpCookie> cookies, TableInfo table) {
+        return cookies.stream()
+                .filter(cookie -> cookie.getValue().equals(table.id()))
+                .map(cookie -> Long.parseLong(cookie.getName().substring(PREFIX.length())));
     }
 
     private static List<HttpCookie> sent(Exchange exchange) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter Iceberg's JSON
  * @param columns the positions of those that the scan reads, as bits in hexadecimal. Null stands for all
+ * @param lists likewise, those in which it reads a list or a map of structs
  * @param namesAreOfVersion whether the filter is known to name the columns of this version
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -25,6 +26,7 @@ record PlanTask(
         long version,
         String filter,
         @Nullable String columns,
+        @Nullable String lists,
         Reader reader,
         boolean namesAreOfVersion,
         @Nullable String from,
@@ -39,6 +41,14 @@ record PlanTask(
     }
 
     BitSet selectedAmong(int tableColumns) {
+        return positionsIn(columns, tableColumns);
+    }
+
+    BitSet listsAmong(int tableColumns) {
+        return positionsIn(lists, tableColumns);
+    }
+
+    private static BitSet positionsIn(@Nullable String columns, int tableColumns) {
         if (columns != null) {
             return BitSet.valueOf(HexFormat.of().parseHex(columns));
         }
@@ -48,7 +58,7 @@ record PlanTask(
     }
 
     PlanTask within(@Nullable String first, @Nullable String end) {
-        return new PlanTask(tableId, version, filter, columns, reader, namesAreOfVersion, first, end);
+        return new PlanTask(tableId, version, filter, columns, lists, reader, namesAreOfVersion, first, end);
     }
 
     KeyRange range() {
@@ -64,6 +74,7 @@ record PlanTask(
             PlanTask task = Json.mapper().readValue(Base64.getUrlDecoder().decode(token), PlanTask.class);
             if (task != null && task.tableId != null && task.filter != null) {
                 HexFormat.of().parseHex(Objects.requireNonNullElse(task.columns, ""));
+                HexFormat.of().parseHex(Objects.requireNonNullElse(task.lists, ""));
                 return task;
             }
         } catch (IOException | IllegalArgumentException malformed) {

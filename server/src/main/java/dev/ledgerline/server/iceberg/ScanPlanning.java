@@ -98,6 +98,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                                 view.version(),
                                 filter,
                                 columns,
+                                PlanTask.spell(SelectedColumns.withStructLists(request.path("select"), schema)),
                                 reader,
                                 namesAreOfVersion,
                                 null,
@@ -206,6 +207,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 .requireReadable(
                         planned,
                         page.selectedAmong(shown.schema().size()),
+                        page.listsAmong(shown.schema().size()),
                         SelectedColumns.inFilter(filter, shown.schema()),
                         IcebergFilter.testedForNull(filter, shown.definition()));
         boolean withDeletes = !checked.misplaced().isEmpty();

@@ -1,7 +1,9 @@
 package dev.ledgerline.server.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.parquet.StructLists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +20,30 @@ final class SelectedColumns {
         select.forEach(name -> names.add(name.asText()));
         boolean isAll = names.contains("*") || (names.isEmpty() && !(select.isArray() && reader == Reader.PYICEBERG));
         return named(isAll ? columns.stream().map(Field::name).toList() : names, columns);
+    }
+
+    /** Those in which PyIceberg's selection reaches a list or a map of structs. */
+    static BitSet withStructLists(JsonNode select, List<Field> columns) {
+        SortedSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        select.forEach(name -> names.add(name.asText()));
+        if (!select.isArray() || names.contains("*")) {
+            columns.forEach(column -> names.add(column.name()));
+        }
+        BitSet found = new BitSet();
+        for (int i = 0; i < columns.size(); i++) {
+            found.set(i, reachesList(columns.get(i).name(), columns.get(i).type(), names));
+        }
+        return found;
+    }
+
+    private static boolean reachesList(String path, DataType type, SortedSet<String> names) {
+        if (!isAmong(path, names)) {
+            return false;
+        }
+        return (type instanceof DataType.Struct struct && !names.contains(path))
+                ? struct.fields().stream()
+                        .anyMatch(field -> reachesList(path + "." + field.name(), field.type(), names))
+                : StructLists.areIn(type);
     }
 
     static BitSet inFilter(JsonNode filter, List<Field> columns) {

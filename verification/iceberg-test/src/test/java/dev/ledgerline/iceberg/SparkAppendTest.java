@@ -33,6 +33,7 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.CleanableFailure;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.apache.parquet.format.ColumnChunk;
@@ -151,6 +152,20 @@ class SparkAppendTest extends StockSpark {
                     .isNotInstanceOf(CleanableFailure.class)
                     .hasMessageContaining("Do not delete");
         }
+    }
+
+    @Test
+    void aRepeatThatFindsItsOwnSnapshotSucceedsOrHearsThatItHasLanded() throws Exception {
+        AppendFiles append = load(create("twice", PLAIN, "")).newAppend().set("ledgerline.app", "job");
+        append.set("ledgerline.epoch", "1").commit();
+        append.commit();
+        assertThat(client.table("twice").describe().version()).isOne();
+
+        rows.append("twice", List.of(parquet(PLAIN)), AppendOptions.DEFAULTS);
+        assertThatThrownBy(append::commit)
+                .isInstanceOf(CommitStateUnknownException.class)
+                .hasMessageContaining("has landed")
+                .hasMessageNotContaining("Nothing was written");
     }
 
     @Test
