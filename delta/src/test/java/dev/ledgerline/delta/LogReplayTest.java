@@ -11,6 +11,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.core.sort.Change;
@@ -543,6 +544,23 @@ class LogReplayTest {
         assertThat(workspace.importFrom(source).adds()).isZero();
         commit(6, remove("abc", 0), add("late", 1));
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("commits of its own");
+    }
+
+    @Test
+    void aTableWithColumnsOfItsOwnFollowsCompactionsUntilDeltasColumnsChange() throws IOException {
+        commit(1, add("a", 1), add("b", 1));
+        workspace.importFrom(source);
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE)
+                .alter(new TableChange(List.of(Field.of("own", DataType.Primitive.LONG)), null)));
+        commit(2, METADATA);
+        compact(3, remove("a", 0), remove("b", 0), add("ab", 2));
+
+        workspace.importFrom(source);
+
+        assertThat(workspace.files()).containsOnlyKeys("ab");
+        commit(4, METADATA.replace("long", "string"));
+        compact(5, remove("ab", 0), add("other", 2));
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("columns have changed");
     }
 
     @ParameterizedTest

@@ -166,7 +166,7 @@ public final class DeltaImport {
         if (!compactions.onlyMoveRows()) {
             throw conflict(name + "has commits of its own, which another import could undo.", before);
         }
-        if (compactions.changesMetadata()) {
+        if (compactions.changesMetadata() && !hasColumnsAsImported(table)) {
             // The new files would lack a column that Delta has dropped.
             requireKept(table.name(), before.definition());
         }
@@ -188,6 +188,21 @@ public final class DeltaImport {
                 .withSchemaVersion(before.version())
                 .withEpoch(app(), log.newestVersion());
         return resultOf(table, table.commit(change, options), change);
+    }
+
+    /** Whether Delta's columns are those of the table's last import. False if that version has expired. */
+    private boolean hasColumnsAsImported(Table table) {
+        List<CommitInfo> page = table.history(Long.MAX_VALUE, OLD_COMMITS);
+        for (; !page.isEmpty(); page = table.history(page.get(page.size() - 1).version(), OLD_COMMITS)) {
+            for (CommitInfo commit : page) {
+                if (commit.kind() == CommitKind.IMPORT && LogMark.isMark(commit.author())) {
+                    List<Field> then =
+                            table.describe(At.version(commit.version())).schema();
+                    return shapeOf(then).equals(shapeOf(inOrderOf(then).schema()));
+                }
+            }
+        }
+        return false;
     }
 
     /** A commit whose epoch the table has reached meanwhile is skipped, and is told the newest version. */
