@@ -48,22 +48,18 @@ class ChangedTablesExportTest {
         workspace = new Workspace(folder);
     }
 
-    @Test
-    void deltaRsFiltersFilesWithVectorsAndDoesNotCompactThem() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9000})
+    void deltaRsNeitherReadsNorCompactsAFileWithAVector(int rows) throws Exception {
         create(ID, KG);
-        add("a", FOUR_ROWS, Map.of(), 0);
+        add("a", "id, id AS kg FROM range(0, " + rows + ", 1, 1)", Map.of(), 0);
         add("b", FOUR_ROWS, Map.of(), 3);
 
-        assertThat(query(export())).contains("delta-rs [2, 2, 3]", "Polars [2, 2, 3]", "compacted refused");
-    }
+        Path exported = export();
 
-    @Test
-    @KnownBug("export-vectors-in-delta-rs")
-    void deltaRsFillsALimitFromAFileWithAVector() throws Exception {
-        create(ID, KG);
-        add("a", FOUR_ROWS, Map.of(), 0);
-
-        assertThat(query(export())).containsAnyOf("limited [1, 2]", "limited refused");
+        assertThat(query(exported)).contains("delta-rs refused", "limited refused", "compacted refused");
+        assertThat(Delta.rows(Delta.read(exported).where("id IN (0, 3)").select("id")))
+                .containsExactlyInAnyOrder("{\"id\":0}", "{\"id\":3}");
     }
 
     @Test
@@ -71,7 +67,8 @@ class ChangedTablesExportTest {
         create(ID, KG);
         add("New%20York", FOUR_ROWS, Map.of(), 2);
 
-        assertThat(query(export())).contains("delta-rs [3]", "Polars refused");
+        assertThat(query(export())).contains("delta-rs refused", "Polars refused");
+        assertThat(workspace.notices()).anyMatch(notice -> notice.contains("column mapping"));
     }
 
     @ParameterizedTest

@@ -5,7 +5,6 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.delta.log.LogPaths;
-import dev.ledgerline.delta.parquet.ParquetInput;
 import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.StoredFooter;
@@ -81,14 +80,11 @@ final class Caveats {
                         location,
                         "has a deletion vector, which Polars would not find under this path");
             }
-            // delta-rs applies a vector to the rows that are left once a filter has skipped row groups and pages.
-            if (footer != null && !has(Caveat.BARS_DELTA_RS) && !new ParquetInput(folder, path).isOnePiece()) {
-                addForFile(
-                        Caveat.BARS_DELTA_RS,
-                        location,
-                        "has a deletion vector and several row groups or indexed pages, so under a filter delta-rs"
-                                + " would leave out the wrong rows");
-            }
+            // delta-rs applies a vector to the rows that reach it: after skips and limits, and in any order of batches.
+            addForFile(
+                    Caveat.BARS_DELTA_RS,
+                    location,
+                    "has a deletion vector, which delta-rs may apply to the wrong rows");
         }
         if (footer != null) {
             footer.columns().ifPresent(columns -> inspectColumns(location, columns));

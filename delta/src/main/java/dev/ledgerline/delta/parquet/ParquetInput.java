@@ -6,7 +6,6 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.Store;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;
@@ -20,12 +19,10 @@ import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.EncodingStats;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
-import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
-import org.apache.parquet.internal.hadoop.metadata.IndexReference;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.io.api.RecordMaterializer;
@@ -68,23 +65,6 @@ public final class ParquetInput {
 
     public int rowGroupCount() {
         return footer.getBlocks().size();
-    }
-
-    /** Whether a reader can skip only all of its rows or none: it has one row group, and no index of several pages. */
-    public boolean isOnePiece() {
-        return rowGroupCount() == 1 && chunks(0).values().stream().noneMatch(this::indexesSeveralPages);
-    }
-
-    private boolean indexesSeveralPages(ColumnChunkMetaData chunk) {
-        IndexReference index = chunk.getOffsetIndexReference();
-        if (index == null) {
-            return false;
-        }
-        try (InputStream bytes = StoreInput.of(store, name, index.getOffset(), index.getLength())) {
-            return Util.readOffsetIndex(bytes).getPage_locationsSize() > 1;
-        } catch (IOException e) {
-            throw unreadable(store, name, e);
-        }
     }
 
     /** How many values of a column a row group holds: 0 if there is no such column, -1 if the footer does not say. */
