@@ -36,7 +36,7 @@ final class RestoreCommand extends TableCommand {
         output.printVersion(version == null ? "Restored as" : "Restored version " + version + " as", restored);
         List<String> added = earlier == null ? List.of() : newest.definition().columnsNotIn(earlier.definition());
         if (!added.isEmpty()) {
-            System.err.println("A restore does not remove columns, so these stay although version " + earlier
+            System.err.println("A restore does not remove columns, so these stay although version " + version
                     + " lacked them: " + String.join(", ", added) + ".");
         }
     }

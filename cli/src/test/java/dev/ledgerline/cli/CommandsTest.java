@@ -106,7 +106,10 @@ class CommandsTest {
         commit(REMOVE_LIGHT, "--author", "Zoë", "--operation", "tidy");
         product.output("alter", table, "--add-column", "note string", "--retention", "30d");
 
-        assertThat(product.output("restore", table, "--version", "1", "--json")).isEqualTo("{\"version\":4}\n");
+        Result restored = product.run("restore", table, "--version", "1", "--json");
+        assertThat(restored.status()).isZero();
+        assertThat(restored.out()).isEqualTo("{\"version\":4}\n");
+        assertThat(restored.err()).contains("although version 1 lacked them: note.");
         assertThat(product.output("describe", table))
                 .containsPattern("Live files +2")
                 .contains("P30D", "note", "decimal(10,2)");
