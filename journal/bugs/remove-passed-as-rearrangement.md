@@ -13,4 +13,4 @@ A restore that only lengthened vectors was an append to Iceberg.
 
 **Test.** `CommitEffectTest.aRemoveAloneDeletesRowsWhateverItSays` and `aLabelDecidesNothing`.
 
-**Cost.** Removing empty files, and nothing else, now conflicts with a write that planned them.
+**Cost.** Removing [empty files](packing-empty-files-stopped-streams.md) that state no `numRecords`, and nothing else, counts as a delete.

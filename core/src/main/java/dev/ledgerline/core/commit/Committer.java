@@ -102,6 +102,7 @@ public final class Committer {
         private final VacuumCheck vacuumed;
         private final Replacements replacements;
         private final Revivals revivals;
+        private final EmptyFiles emptyFiles;
         private final Expiry expiry;
         private final Tagging tagging;
         private final SingleUse singleUse;
@@ -125,6 +126,7 @@ public final class Committer {
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
             this.replacements = new Replacements(table.storage(), request, resolution);
             this.revivals = new Revivals(table.storage(), change.adds(), resolution.adds());
+            this.emptyFiles = new EmptyFiles(table.storage(), change, resolution.removes());
             this.expiry = new Expiry(table.versions(), request.alteration());
             this.tagging = Tagging.of(request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
@@ -175,6 +177,7 @@ public final class Committer {
             expiry.prepare(recent);
             resolution.adds().search(removalsToAvoid(state));
             revivals.countIn(state);
+            emptyFiles.countIn(state.files());
             if (isLarge()) {
                 foundRows.resize(
                         resolution.adds().foundBytes() + resolution.removes().foundBytes());
@@ -302,7 +305,10 @@ public final class Committer {
                     joined.vectors(),
                     options.mergeKey(),
                     request.kind(),
-                    revived == null ? null : new Entry.Effect(revived, joined.marked(), joined.restated()),
+                    revived == null
+                            ? null
+                            : new Entry.Effect(
+                                    revived, joined.marked(), joined.restated(), emptyFiles.countIn(draft.files())),
                     request.sent());
             return request.alteration() == null
                     ? List.of(commit)

@@ -193,7 +193,7 @@ final class Restore implements Proposal {
                 null,
                 null,
                 request.kind(),
-                new Entry.Effect(revived, 0, 0),
+                new Entry.Effect(revived, 0, 0, 0),
                 request.sent());
     }
 }

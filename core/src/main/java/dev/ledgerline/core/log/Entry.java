@@ -166,7 +166,8 @@ public sealed interface Entry {
         public boolean changesData() {
             Effect known = Objects.requireNonNullElse(effect, Effect.NONE);
             return change.dataChange()
-                    || (Rows.count(killed) > known.restated && change.addCount() == known.marked + known.restated);
+                    || (Rows.count(killed) > known.restated + known.empty
+                            && change.addCount() == known.marked + known.restated);
         }
 
         private CommitKind knownKind() {
@@ -198,13 +199,18 @@ public sealed interface Entry {
         }
     }
 
-    /** The stored form of {@link CommitEffect}. */
+    /**
+     * The stored form of {@link CommitEffect}.
+     *
+     * @param empty removed files that had no row, if it only removes, and says that it changes no data
+     */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     record Effect(
             @Tag("v") long revived,
             @Tag("m") long marked,
-            @Tag("s") long restated) {
-        public static final Effect NONE = new Effect(0, 0, 0);
+            @Tag("s") long restated,
+            @Tag("e") long empty) {
+        public static final Effect NONE = new Effect(0, 0, 0, 0);
     }
 
     /**

@@ -182,6 +182,23 @@ class CommitEffectTest {
         assertThat(last().dataChange()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"emptied, false", "marked, true", "full, true", "uncounted, true"})
+    void removingFilesWithoutRowsChangesNoData(String other, boolean changesData) {
+        commit(
+                PLAIN,
+                "{'add':{'path':'empty','size':1,'partitionValues':{'day':1},'stats':{'numRecords':0}}}",
+                "{'add':{'path':'uncounted','size':1,'partitionValues':{'day':1}}}",
+                add("emptied", 0, 1, 2, 3, 4, 5, 6, 7, 8, 9),
+                add("marked", 1),
+                add("full"));
+
+        String remove = "{'remove':{'path':'%s','dataChange':false}}";
+        commit(PLAIN, remove.formatted("empty"), remove.formatted(other));
+
+        assertThat(last().dataChange()).isEqualTo(changesData);
+    }
+
     private Map<String, Long> planned(String where) {
         return node.table()
                 .reading(
