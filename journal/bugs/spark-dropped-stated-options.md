@@ -16,4 +16,3 @@ A frame's `insertInto` loses its options before there is a plan, so it is refuse
 **Test.** `StatedOptionsTest`. Spark 4.1.4, which the tests run on, keeps a target's options by itself, so that case was seen to fail only on PySpark 4.1.2.
 
 **Cost.** `insertInto` on a view must become `writeTo`, or name the table. Another catalog's table is loaded again if its mention has options.
-Options on the name of a `WITH` query are gone before any extension's rule runs, and are still ignored.

@@ -13,5 +13,5 @@ The log does not say whether a rewrite only deleted rows, which a plain append a
 
 **Test.** `ReadStreamTest.rowsThatComeBackAreNoAppendUnderAnyLabel`, and `KeptListsTest.norAfterAnothersRewriteThatBringsItUnderTheLabelOfADelete`.
 
-**Cost.** A commit that brings a file back stops a stream, like any change. An overwrite that leaves fewer rows within the old bounds passes for a delete,
+**Cost.** A commit that brings a file back stops a stream, like any change. A rewrite that leaves fewer rows within the old bounds passes for a delete [if its label allows](spark-took-an-overwrite-for-a-delete.md),
 so a key that it brings counts as appended afterwards, unless the table is `serializable`.

@@ -55,6 +55,12 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
         return new Changes(table, found, next <= from && found.size() <= MOST_STRETCHES_TO_COMPARE);
     }
 
+    /** All commits after {@code from} as one, which takes two plans however many they are. */
+    static Changes asOne(long from, TableRef table) {
+        boolean isKept = !table.client().history(from + 1, 1).isEmpty();
+        return new Changes(table, List.of(new Stretch(from, table.version())), isKept);
+    }
+
     static boolean isAppend(CommitInfo commit) {
         return commit.onlyAppends() && !commit.guarded();
     }

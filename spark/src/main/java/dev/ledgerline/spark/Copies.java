@@ -41,7 +41,7 @@ final class Copies {
     synchronized void made(Source.Stored place, Look look) {
         copies.removeIf(copy -> copy.state != State.OPEN && copy.place.equals(place));
         copies.replaceAll(copy -> copy.moved(State.REFUSED, State.SUPERSEDED));
-        add(place, look);
+        add(place, look, State.OPEN);
     }
 
     /** What was at {@code from} has been written to another place. */
@@ -50,12 +50,20 @@ final class Copies {
         if (to.isReplaced()) {
             copies.removeIf(copy -> to.place().holds(copy.place));
         }
-        reads.forEach(read -> add(to.place(), read.look()));
+        reads.forEach(read -> add(to.place(), read.look(), State.OPEN));
+    }
+
+    /** The place holds no rows now. Those that it had may have been taken anywhere. */
+    synchronized void emptied(Source.Stored place) {
+        List<Copy> gone =
+                copies.stream().filter(copy -> copy.place.equals(place)).toList();
+        copies.removeAll(gone);
+        gone.forEach(copy -> add(Source.Stored.UNKNOWN, copy.read.look(), copy.state));
     }
 
     /** Of the reads that a job repeats, the first and the last are kept. */
-    private void add(Source.Stored place, Look look) {
-        Copy added = new Copy(place, new TableMemory.Held(look), State.OPEN);
+    private void add(Source.Stored place, Look look, State state) {
+        Copy added = new Copy(place, new TableMemory.Held(look), state);
         if (copies.stream()
                 .noneMatch(copy -> copy.place.equals(place) && copy.read.look().equals(look))) {
             copies.add(added);

@@ -12,12 +12,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Tells a delete from other rewrites by its entries: each partition that it writes to has fewer rows, within the old bounds. */
 final class Deletions {
     /** Each that has ended costs a request. */
     private static final int MOST_FILES = 500;
+
+    /** New rows may lie within the old bounds too, so a writer that says it brings some is believed. */
+    private static final Set<String> LABELS_OF_NEW_ROWS = Set.of(Effect.OVERWRITE, Effect.MERGE, "update", "restore");
 
     private record Rows(JsonNode statistics, long deleted) {
         static Rows of(DataFile file) {
@@ -38,7 +42,9 @@ final class Deletions {
             return false;
         } else if (commit.added() == commit.replaced() && commit.added() == commit.deletionVectors()) {
             return true;
-        } else if (commit.mergeKey() != null || commit.added() + commit.removed() > MOST_FILES) {
+        } else if (commit.mergeKey() != null
+                || LABELS_OF_NEW_ROWS.contains(commit.operation())
+                || commit.added() + commit.removed() > MOST_FILES) {
             return false;
         }
         List<DataFile> added = new ArrayList<>();

@@ -184,7 +184,7 @@ final class EarlierRows {
     EarlierRows requireComplete(FileSelection files) {
         for (TableMemory.Held held : oldestOfEachKind()) {
             String where = Read.both(files.where(), held.look().where());
-            if (unseenBy(held).mayTouch(where, FileGroups.ALL)
+            if (mayHaveMissed(held, where)
                     || (files.files() > 0
                             && latest.contains(held)
                             && ownChangesSince(held).mayTouch(where, FileGroups.ALL))) {
@@ -192,6 +192,27 @@ final class EarlierRows {
             }
         }
         return this;
+    }
+
+    /** Others may go on writing other files for as long as the job runs, so each check begins where the last ended. */
+    private boolean mayHaveMissed(TableMemory.Held held, @Nullable String where) {
+        if (unseenBy(held).isEmpty()) {
+            return false;
+        } else if (where == null) {
+            return true;
+        }
+        TableMemory.Part part = new TableMemory.Part(where, latest.contains(held));
+        long since = Math.max(completeUntil(held), held.partCompleteUntil.getOrDefault(part, 0L));
+        Changes unseen = Changes.since(since, table, commit -> isUnseen(commit, held));
+        if ((unseen.isKnown() ? unseen : Changes.asOne(since, table)).mayTouch(where, FileGroups.ALL)) {
+            return true;
+        }
+        held.partCompleteUntil.merge(part, table.version(), Math::max);
+        return false;
+    }
+
+    private long completeUntil(TableMemory.Held held) {
+        return Math.max(held.completeUntil, latest.contains(held) ? 0 : held.completeButForOwnUntil);
     }
 
     /** Apart from the earlier rounds of a loop of overwrites. */
@@ -249,7 +270,7 @@ final class EarlierRows {
 
     private Changes unseenBy(TableMemory.Held held) {
         boolean isLatest = latest.contains(held);
-        long since = Math.max(held.completeUntil, isLatest ? 0 : held.completeButForOwnUntil);
+        long since = completeUntil(held);
         Changes changes = Changes.since(since, table, commit -> isUnseen(commit, held));
         if (changes.isEmpty() && isLatest) {
             held.completeUntil = Math.max(since, table.version());

@@ -32,6 +32,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
             extensions.injectOptimizerRule(session -> new TargetCopies());
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
             extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());
+            extensions.injectPostHocResolutionRule(WithQueryOptions::new);
             extensions.injectParser((session, parser) -> new EmptyNamespaceParser(parser));
         }
     }
@@ -52,7 +53,10 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
                     analyzer,
                     "postHocResolutionRules",
                     analyzer.postHocResolutionRules()
-                            .concat(Trees.seq(List.of(new EvolvedSources(session), new HiddenMergeKeys()))),
+                            .concat(Trees.seq(List.of(
+                                    new EvolvedSources(session),
+                                    new HiddenMergeKeys(),
+                                    new WithQueryOptions(session)))),
                     true);
             FieldUtils.writeField(
                     analyzer,

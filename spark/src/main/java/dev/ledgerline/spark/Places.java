@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.DeleteFromTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
+import org.apache.spark.sql.catalyst.plans.logical.TruncateTable;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
@@ -52,6 +55,18 @@ final class Places {
         return command instanceof DataWritingCommand
                 ? Optional.of(new Destination(Source.Stored.UNKNOWN, false))
                 : Optional.empty();
+    }
+
+    static Optional<Source.Stored> emptiedBy(LogicalPlan command) {
+        Table table = null;
+        if (command instanceof TruncateTable truncate && truncate.table() instanceof ResolvedTable target) {
+            table = target.table();
+        } else if (command instanceof DeleteFromTable delete
+                && delete.condition().equals(Literal.TrueLiteral())
+                && Trees.withoutAliases(delete.table()) instanceof DataSourceV2Relation target) {
+            table = target.table();
+        }
+        return table instanceof LedgerlineTable own ? Optional.of(of(own.ref())) : Optional.empty();
     }
 
     private static Source.Stored of(Table table) {

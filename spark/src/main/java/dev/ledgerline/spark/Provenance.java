@@ -324,6 +324,8 @@ final class Provenance extends SparkListener {
             if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
                 for (LogicalPlan step : Trees.nodes(end.qe().normalized(), LogicalPlan.class)) {
                     Places.writtenBy(step).ifPresent(destination -> noteCopies(end.qe(), sourcesOf(step), destination));
+                    Places.emptiedBy(step).ifPresent(place -> memories.values()
+                            .forEach(memory -> memory.copies().emptied(place)));
                 }
             }
             if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {

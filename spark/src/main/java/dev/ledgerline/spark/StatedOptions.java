@@ -154,7 +154,7 @@ final class StatedOptions extends Rule<LogicalPlan> {
                 Option.empty());
     }
 
-    private static boolean readsLedgerline(LogicalPlan view) {
+    static boolean readsLedgerline(LogicalPlan view) {
         return Stream.concat(
                         Trees.nodes(view, DataSourceV2Relation.class).stream().map(DataSourceV2Relation::table),
                         Trees.nodes(view, StreamingRelationV2.class).stream().map(StreamingRelationV2::table))

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -57,6 +58,14 @@ final class TableMemory {
         /** And up to this one, only by statements that took rows from the program. */
         volatile long knownToProgramUntil;
 
+        /** As {@link #completeUntil}, for the parts that were last overwritten. */
+        final Map<Part, Long> partCompleteUntil = Collections.synchronizedMap(new LinkedHashMap<>(0, 0.75f, true) {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<Part, Long> eldest) {
+                return size() > MOST_KEPT;
+            }
+        });
+
         Held(Look look) {
             this.look = look;
             this.unchangedUntil = look.version();
@@ -81,6 +90,9 @@ final class TableMemory {
             return later.givesAgain(look) || (isUsed && later.query() == look.query());
         }
     }
+
+    /** The files that match a condition. The application's own inserts count only against its latest look. */
+    record Part(String where, boolean isOfLatestLook) {}
 
     private final List<Held> looks = new ArrayList<>();
     private final Copies copies = new Copies();

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that come back from files, or from another table, undo nothing that others have written since they were copied. */
 class CopiesTest extends OnSpark {
@@ -90,6 +92,41 @@ class CopiesTest extends OnSpark {
         }
 
         assertThat(rows("SELECT id FROM " + table)).containsExactly("{\"id\":11}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE TABLE", "DELETE FROM"})
+    void aTableThatWasEmptiedIsNoCopyAnyMore(String emptying) throws Exception {
+        String staged = table + "_staged";
+        sql("CREATE TABLE " + staged + " AS TABLE " + table, emptying + " " + staged);
+        product.output("delete", Jobs.clientOf(table).name(), "--where", "id = 3");
+
+        sql(
+                "INSERT INTO " + staged + " VALUES (9, 'z')",
+                "MERGE INTO " + table + " t USING " + staged + " s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *");
+
+        assertThat(spark.table(table).count()).isEqualTo(4);
+        assertRefused(table, () -> overwriteFrom(staged + " VERSION AS OF 1"));
+    }
+
+    @Test
+    void anOldReadDoesNotStopLoadsOfPartitionsThatNobodyElseWrites() throws Exception {
+        String load = table + "_load";
+        sql("CREATE TABLE " + load + " AS SELECT 9 id");
+        assertThat(number("SELECT max(id) FROM " + table)).isEqualTo(7);
+
+        for (int round = 0; round <= 102; round++) {
+            if (round % 51 == 0) {
+                sql("INSERT OVERWRITE " + table + " PARTITION (part = 'a') TABLE " + load);
+            }
+            appendOutside(table, round, "z");
+            // A version between two appends keeps them from being compared as one.
+            sql("ALTER TABLE " + table + " SET TBLPROPERTIES (retention = 'P" + (10 + round) + "D')");
+        }
+        sql("INSERT OVERWRITE " + table + " PARTITION (part = 'b') TABLE " + load);
+
+        assertRefused(table, () -> sql("INSERT OVERWRITE " + table + " PARTITION (part = 'z') TABLE " + load));
+        assertThat(number("SELECT sum(id) FROM " + table + " WHERE part < 'z'")).isEqualTo(9 + 9 + 3);
     }
 
     private String copyTo(String name) {

@@ -171,7 +171,17 @@ class KeptListsTest extends OnSpark {
 
     @Test
     void norAfterAnothersRewriteThatBringsItUnderTheLabelOfADelete() throws Exception {
+        assertNineIsNotAppendedAfterARewriteBringsIt(newTable(), "delete");
+    }
+
+    @Test
+    void norAfterAnothersOverwriteThatBringsItWithinTheOldBounds() throws Exception {
         String table = newTable();
+        appendOutside(table, 10, "a");
+        assertNineIsNotAppendedAfterARewriteBringsIt(table, "overwrite");
+    }
+
+    private static void assertNineIsNotAppendedAfterARewriteBringsIt(String table, String label) throws Exception {
         var other = Jobs.clientOf(table);
         assertThat(ids(table)).doesNotContain(9);
         String donor = newTable();
@@ -189,7 +199,7 @@ class KeptListsTest extends OnSpark {
                                 .withPartitionValues(nine.partitionValues())
                                 .withStats(nine.stats())),
                         paths(other.name(), "part = 'a'")),
-                CommitOptions.NONE.withReadVersion(1L).withOperation("delete"));
+                CommitOptions.NONE.withReadVersion(other.describe().version()).withOperation(label));
 
         assertRefused(table, () -> newRow(table).write().insertInto(table));
     }

@@ -71,10 +71,24 @@ class StatedOptionsTest extends OnSpark {
             strings = {
                 "SELECT * FROM of_frame WITH (readChangeFeed = true, startingVersion = 2)",
                 "SELECT * FROM of_text WITH (readChangeFeed = true, startingVersion = 2)",
+                "WITH c AS (TABLE $T) SELECT * FROM c WITH (readChangeFeed = true, startingVersion = 2)",
+                "WITH c AS (TABLE $T), d AS (SELECT (SELECT max(id) FROM C WITH (startingVersion = 2))) TABLE d",
+                "WITH c AS (TABLE $T) DELETE FROM $T WHERE id IN (SELECT -id FROM c WITH (startingVersion = 2))",
                 "SELECT * FROM $T UNION ALL SELECT * FROM $T WITH (startingVersion = 2)"
             })
     void noOptionOfAReadIsDropped(String query) {
         assertThatThrownBy(() -> rows(query.replace("$T", table))).hasStackTraceContaining("'startingVersion'");
+    }
+
+    @Test
+    void aWithQueryMayBeNamedLikeTheTableThatItReadsWithOptions() {
+        var session = spark.newSession();
+        session.sql("USE ledger");
+        String query = "WITH %1$s AS (SELECT * FROM %1$s WITH (versionAsOf = %2$d)) SELECT * FROM %1$s WHERE id > 1";
+
+        assertThat(session.sql(query.formatted(clientOf(table).name(), outdated))
+                        .count())
+                .isEqualTo(3);
     }
 
     @Test
