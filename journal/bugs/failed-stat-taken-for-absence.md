@@ -10,6 +10,6 @@ Fixed. Broke F4 and C18.
 
 **Fix.** Both read the attributes, and report a failure as the store's.
 
-**Test.** Only that script, which preloads a library: Java cannot make the `stat` of a file fail that it has just opened.
+**Test.** `FailedStatTest`. A file changes places with a loop of symbolic links while its size is asked, and a folder's path is too long for a `stat`.
 
 **Cost.** None.

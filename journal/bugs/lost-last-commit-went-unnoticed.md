@@ -15,6 +15,8 @@ written meanwhile. If it cannot be stored, the write and its repeats get `outcom
 **What no fix can do.** A store that loses both objects is, byte for byte, one that was never sent them. So is one that loses any greater number of copies.
 A store that confirms what it has not synced can do that, so MinIO's setting in the manual is still needed.
 
+**What is left.** Reads do not wait for a milestone, since a full store must still be read. So a version that was served but never acknowledged may rest on its slot alone.
+
 **Test.** `UnfinishedCopyTest.aCommitIsMissedThoughItsCoordinatorDiedWithItsReply`, and the one after it.
 
 **Cost.** On S3 a commit takes three round trips in place of two, and each slot costs one more PUT and a share of a delete. In a directory it is one more synced file.

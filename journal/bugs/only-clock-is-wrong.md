@@ -14,12 +14,13 @@ Fixed, for a step under a running process and for a clock that is wrong at the s
 **Fix, across starts.** On a directory a period must also have been measured. The measure is the machine's uptime, which goes on between processes. Coordinators
 every ten minutes, and each vacuum, store the stretch of dates that it has covered. A process goes on with a stretch if its date less its uptime is the same, and else
 begins one. `MeasuredTime` leaves out what lies between stretches, for versions, keys and writers' notes. That also covers a paused virtual machine whose clock is then set.
+A [slow clock](slow-clock-at-one-start.md) took one more rule.
 
 | Option | Why not |
 | --- | --- |
 | Date commits by the machine's clock, and only expire by the steady one | One commit in the future dates all later ones there |
 | Move towards the new time slowly | At 0.1%, a week's retention ends ten minutes early |
-| Count only while a process runs | Nothing would expire for a nightly `vacuum --store` |
+| Count only while a process runs | Nothing would expire for a coordinator that is started only for a nightly vacuum |
 | Ask the operator after a long rest | Cleanup and automatic vacuum have nobody to ask |
 | Monotonic time alone | It stands still while a laptop sleeps. `/proc/uptime` tells a suspension from a step |
 
@@ -28,4 +29,4 @@ while another on the same directory starts with it, the time for which both run 
 
 **Test.** `OnlyClockTest`, and `WrongClockTest` for two clocks.
 
-**Cost.** On a directory, periods grow by the time that the machine was off, and by up to ten minutes for each of its restarts.
+**Cost.** On a directory, each restart of the machine lengthens periods by the time from its last coordinator's end to the next one's start, and by up to ten minutes more.

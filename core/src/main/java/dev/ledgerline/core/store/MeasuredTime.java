@@ -66,15 +66,16 @@ final class MeasuredTime {
         return unmeasuredMillis;
     }
 
-    /** Stores this machine's stretch up to now. Those of the future go, since they would vouch for the next wrong clock. */
+    /** Stores this machine's stretch up to now. Those that end in the future go, since they would vouch for a wrong clock's dates. */
     void record() {
         SteadyClock.Reading now = clock.read();
         List<Stretch> stored = list(now);
         Stretch own = own(stored, now);
         folder.create(own.name());
         Stream<Stretch> replaced = stored.stream()
-                .filter(one ->
-                        one.isOnScaleOf(own) ? one.untilMillis < own.untilMillis : one.fromMillis > own.untilMillis);
+                .filter(one -> one.isOnScaleOf(own)
+                        ? one.fromMillis >= own.fromMillis && one.untilMillis < own.untilMillis
+                        : one.untilMillis > own.untilMillis);
         folder.delete(Stream.concat(replaced, stored.stream().skip(KEPT))
                 .map(Stretch::name)
                 .toList());
@@ -83,8 +84,13 @@ final class MeasuredTime {
     private Stretch own(List<Stretch> stored, SteadyClock.Reading now) {
         long bootMillis = now.steadyMillis() - now.upMillis();
         Stretch running = new Stretch(bootMillis + startUpMillis, now.steadyMillis(), bootMillis);
+        // A rest in which another clock gave dates is not bridged: that clock may have been slow.
+        long otherUntilMillis = stored.stream()
+                .filter(one -> !one.isOnScaleOf(running) && one.untilMillis < running.fromMillis)
+                .mapToLong(Stretch::untilMillis)
+                .reduce(Long.MIN_VALUE, Math::max);
         long fromMillis = stored.stream()
-                .filter(running::isOnScaleOf)
+                .filter(one -> one.isOnScaleOf(running) && one.untilMillis > otherUntilMillis)
                 .mapToLong(Stretch::fromMillis)
                 .reduce(running.fromMillis, Math::min);
         return new Stretch(fromMillis, running.untilMillis, bootMillis);

@@ -109,6 +109,31 @@ class OnlyClockTest {
         assertThat(vacuumAt(restarted)).isOne();
     }
 
+    @ParameterizedTest(name = "a coordinator ran until then: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRunWithAClockThatIsBehindEndsNothingEarly(boolean ranUntilThen) {
+        shareClock(true);
+        node.append(1);
+        vacuum();
+        cluster.clock.advance(MONTH);
+        if (ranUntilThen) {
+            vacuum();
+        }
+
+        cluster.clock.setWrongBy(Duration.ofDays(-20));
+        Cluster.Node slow = cluster.start();
+        slow.ledger.tidy();
+        slow.commit(Edit.remove("file-1"));
+        cluster.clock.setWrongBy(Duration.ZERO);
+
+        assertThat(cluster.start().files(At.version(1))).containsOnlyKeys("file-1");
+        assertThat(vacuumAt(cluster.start())).isZero();
+        cluster.clock.advance(LONGER.dividedBy(2));
+        assertThat(vacuumAt(cluster.start())).isZero();
+        cluster.clock.advance(LONGER.dividedBy(2));
+        assertThat(vacuumAt(cluster.start())).isOne();
+    }
+
     @Test
     void measuredTimeAddsUpOverCommandsAndRestartsOfTheMachine() {
         node.append(1);
