@@ -66,27 +66,202 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 
 ## Open, wholly or in part
 
-Some are [known issues](../../docs/known-issues.md), and the others lie outside the [fault model](../../docs/promises.md#limits).
+The [known issues](../../README.md#known-issues) say what is left of each.
 
-| Bug | Listed as |
-| --- | --- |
-| [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md) | formats/05 |
-| [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md) | operator/06 |
-| [On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s](half-sent-slot-locks-minio.md) | record/04 |
-| [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md) |  |
-| [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md) |  |
-| [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md) |  |
-| [After a set-back, versions whose files vacuum took are still planned](vacuumed-versions-are-planned-after-a-set-back.md) |  |
-| [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md) |  |
-| [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md) |  |
-| [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md) |  |
-| [PyIceberg fails on a file with a column that the table lacks](pyiceberg-extra-column.md) |  |
-| [PyIceberg reads a null list of structs as an empty one](pyiceberg-null-lists.md) |  |
-| [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md) |  |
-| [With one clock, a wrong one ends retention early](only-clock-is-wrong.md) |  |
-| [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md) |  |
-| [Roots that a successor owed were left out](roots-owed-by-a-successor.md) |  |
-| [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md) |  |
+- [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
+- [A rename lost a batch of Kafka Connect's records](rename-lost-a-kafka-connect-batch.md)
+- [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
+- [A checkpoint that was set back across an upgrade dropped a batch](spark-set-back-across-an-upgrade.md)
+- [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
+- [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
+- [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
+- [With one clock, a wrong time ended retention early](only-clock-is-wrong.md)
+- [Backups kept a file's damaged copy after the file was mended](backups-kept-a-file-that-was-mended.md)
+- [An import by a command of format 2 is confirmed after the upgrade, but not served](old-import-after-the-migration.md)
+- [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
+- [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
+- [Commands still round a literal that is not itself an operand](literals-rounded-out-of-sight.md)
+- [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
+- [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
+- [`append` took rows for titles, and a last null for padding](rows-taken-for-titles-and-padding.md)
+- [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
+- [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
+- [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md)
+- [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
+- [On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s](half-sent-slot-locks-minio.md)
+- [A small handle serves more than once](small-handle-serves-twice.md)
+- [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md)
+- [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md)
+- [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md)
+- [Commits that each fit under the spill cap got `spill_cap_exceeded` together](commits-that-fit-the-spill-cap-got-507.md)
+- [Roots that a successor owed were left out](roots-owed-by-a-successor.md)
+- [`verify` missed a damaged catalog record, and its remedy failed](damaged-catalog-record.md)
+- [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md)
+- [PyIceberg fails on a file with a column that the table lacks](pyiceberg-extra-column.md)
+- [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md)
+- [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md)
+- [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md)
+- [Delta's readers missed rows of a widened decimal, or failed on it](export-narrower-types.md)
+- [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md)
+
+## Leads
+
+None of these has a test. They come on top of the known issues that have no link.
+
+| Part | Lead | Evidence |
+| --- | --- | --- |
+| Log | Correcting a slow store clock may age Iceberg writers' uncommitted files for vacuum. A long-paused follower's first commit gets `busy` | Read |
+| Log | A starting coordinator exited with 5 on a bare 404 from versioned MinIO. An unknown position gave `outcome_unknown` while the sequencer was dead | Seen once |
+| Commits | An unnamed token's epoch skips a named token's batch | Seen |
+| Commits | Keys that are kept for good grow without bound, and a damaged run of them could block merges. 10,000 apps never give way. A merge that ends while the list is sent is shown as open | Read |
+| Commits | A commit by a key set that is sent back too often joins in the serial step. `readVersion` holds bitmaps of the whole table | Read |
+| Rows | `optimize` fails with `version_expired` if it outlasts the retention. A row of totals is appended as data. A one-column file with a blank second line can lose its header. `--newest-by` refuses `v1.8` beside `v1.9` | Seen |
+| Rows | A `WITH` query named like a file, an unused one on a missing file, and `try_cast` of text that looks like a time are refused | Seen |
+| Rows | `--register` does not sync the files. Lengths in page headers are believed. A killed import's copies have no note | Read |
+| Python | In a versioned bucket, each append may leave versions of its note | Read |
+| Spark | A job that exports a table and reloads it from an unrelated one gets `conflict` after another's write. `preserveCharVarcharTypeInfo` makes `CREATE TABLE` refuse `VARCHAR` | Seen |
+| Spark | A `MERGE` of over an hour outlives its key set | Read |
+| Trino | Renaming a table fails an open transaction | Seen |
+| Iceberg | `tableExists` is true for a renamed table's old name | Seen |
+| Iceberg | `recover --replace` after a rename may make Kafka Connect drop a batch | Read |
+| Delta | Kernel reads an exported partition of 1582-10-10 as 10-20, and prunes a file for `= -0.0`. A followed compaction can bring in a column of nulls that `verify --data` later objects to | Seen |
+
+## Fixed with format 4
+
+Names such as `admin/26` and `J6` in these files are those of the list of bugs in 70efe6d1. [What the fixes cost](../cost-of-format-4.md) was timed for all of them together.
+
+- [`--mend-statistics` was refused once deletion vectors were off](mending-refused-once-vectors-were-off.md)
+- [`--newest-by __v` took the table's column `v`](newest-by-took-a-similar-column.md)
+- [`--newest-by` ordered times by their letters](newest-by-ordered-times-as-text.md)
+- [A `byRow` commit undid a corrected entry](by-row-commit-undid-an-entry.md)
+- [A backup of the next table of a name hid the earlier table's](next-tables-backup-hid-the-last.md)
+- [A backup that another overtook was confirmed, but did not exist](overtaken-backup-did-not-exist.md)
+- [A backup with `--allow-missing` hid a whole one](backup-of-entries-hid-a-whole-one.md)
+- [A cached table gave a dropped column's values](spark-cache-outlived-changed-columns.md)
+- [A commit got a false `corrupt` when cleanup passed it](repeat-met-cleanup.md)
+- [A commit that only took rows away could pass for harmless](remove-passed-as-rearrangement.md)
+- [A commit was acknowledged although the local disk had damaged its run](damaged-spill-was-uploaded.md)
+- [A condition could not name a column with a line break](conditions-took-no-name-with-a-line-break.md)
+- [A conditional drop that lost a race got `busy` for good](conditional-drop-was-busy-for-good.md)
+- [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md)
+- [A damaged manifest list ended the coordinator](damaged-manifest-ended-the-coordinator.md)
+- [A damaged spill gave an index that hid a file](damaged-spill-gave-a-wrong-index.md)
+- [A damaged spill was blamed on the store](damaged-spill-was-blamed-on-the-store.md)
+- [A data row became a new table's header](data-row-became-the-header.md)
+- [A date format guessed zones and centuries, and dropped hours](date-format-guesses.md)
+- [A delete that landed twice took a live file](delete-that-landed-twice.md)
+- [A drop and a rename ignored a position that the log lacked](drop-ignored-a-position.md)
+- [A dropped column's values came back after an export](export-revived-a-dropped-column.md)
+- [A failed `stat` was taken for a lost slot](failed-stat-taken-for-absence.md)
+- [A follower served less than another had, after a slot in flight was lost](follower-went-behind-a-served-slot.md)
+- [A forwarded commit landed after its answer](forwarded-call-landed-twice.md)
+- [A job that loaded one partition was refused after a hundred rounds](spark-refused-the-hundredth-load.md)
+- [A key set missed files on the other side of a widening](key-set-across-a-widening.md)
+- [A key set on a binary or long partition value planned other partitions](key-set-planned-other-partitions.md)
+- [A keyed drop or rename that got `not_found` took the next table](refused-drop-took-the-next-table.md)
+- [A killed merge and a changed column stopped all packing](dead-merge-stopped-packing.md)
+- [A landed write's late repeat was called unwritten](forgotten-write-was-called-unwritten.md)
+- [A late delete could take a backup's mended run](late-delete-took-a-mended-run.md)
+- [A marker that came back gave two commits one version](marker-that-came-back.md)
+- [A merge committed a file of an earlier table's folder](merge-took-a-file-of-the-former-folder.md)
+- [A merge on a struct's field showed as a delete and an insert](spark-merge-on-a-struct-field-was-no-update.md)
+- [A merge's commit landed after it got `conflict`](merge-landed-after-its-conflict.md)
+- [A moment without room left retention to one wrong clock](failed-probe-left-one-clock.md)
+- [A new table took the folder of another's imported files](new-table-took-an-imported-root.md)
+- [A new table's only column was taken for a title](only-column-taken-for-a-title.md)
+- [A refusal had Iceberg's writers delete committed files](iceberg-refusal-deleted-committed-files.md)
+- [A refused commit landed once its token's role had changed](refusal-depended-on-the-role.md)
+- [A rename that took effect answered `busy`](landed-rename-answered-busy.md)
+- [A renamed table's 404 told its new name to a limited token](old-name-told-a-hidden-name.md)
+- [A repeat was refused after a change of columns](repeat-after-added-column.md)
+- [A repeated `restore` command reported `version_expired`](repeated-restore-command-said-expired.md)
+- [A second import undid the table's own commits](import-went-by-a-label.md)
+- [A second rename turned a refused file's values into nulls](second-rename-turned-a-refusal-into-nulls.md)
+- [A slow clock that was put right let vacuum take retained versions](corrected-clock-stayed-slow.md)
+- [A slow Spark merge erased a column that was added meanwhile](spark-slow-merge-erased-a-new-column.md)
+- [A Spark stream through Iceberg overwrote a committed file](iceberg-stream-overwrote-a-committed-file.md)
+- [A stated title became a new table's header](stated-title-became-the-header.md)
+- [A stream took restored rows for new ones](spark-stream-took-revived-rows-for-new.md)
+- [A table that format 1 or 2 had dropped was recovered empty](old-dropped-table-recovered-empty.md)
+- [A table that was damaged at the upgrade could later vanish unnoticed](table-damaged-at-the-upgrade-could-vanish.md)
+- [A table with columns of its own could not follow a compaction](own-columns-stopped-a-followed-compaction.md)
+- [A table's `isolation` bound only Spark](table-isolation-bound-only-spark.md)
+- [A typo in the token file kept a removed token valid](typo-kept-a-removed-token-valid.md)
+- [A vector revived a file that had been rewritten since its read](vector-revived-a-rewritten-file.md)
+- [After a drop, a removed file was appended with swapped columns](removed-file-appended-with-swapped-columns.md)
+- [After a recovery, an old `schemaVersion` was read as the newest](old-schema-version-after-recover.md)
+- [After a set-back, versions whose files vacuum took are still planned](vacuumed-versions-are-planned-after-a-set-back.md)
+- [An anti join with a cached table inserted a key twice](spark-cached-anti-join-doubled-a-key.md)
+- [An earlier release's command deleted a committed update's files](older-command-swept-an-updates-files.md)
+- [An emptied staging table stopped every later merge from it](spark-took-an-emptied-table-for-a-copy.md)
+- [An import trusted an empty or rewritten log file](import-trusted-log-files.md)
+- [An imported partition in the repeated hour was an hour early](import-repeated-hour.md)
+- [An overtaken import reported a version with later rows](overtaken-import.md)
+- [`backup --check` left earlier backups damaged](check-left-earlier-backups-damaged.md)
+- [`backup` succeeded without any data file](backup-succeeded-without-data.md)
+- [`changes --rows --follow` stopped at the first deletion vector](follower-stopped-at-a-vector.md)
+- [Commands changed a literal to fit its type](literals-lost-offsets-and-digits.md)
+- [Counting small files outgrew the heap](packing-census-outgrew-the-heap.md)
+- [delta-rs filtered an export on the wrong column](export-reused-name.md)
+- [delta-rs misapplied an export's deletion vectors](export-vectors-in-delta-rs.md)
+- [Each repeat of a failed backup stored the same files again](failed-backups-copied-everything-again.md)
+- [`explain` left key sets out, and miscounted the live files](explain-left-key-sets-out.md)
+- [Filters through Iceberg for Java missed NaN and zeros](iceberg-filters-missed-nan-and-zeros.md)
+- [Iceberg read old snapshots by later names](iceberg-old-snapshots-took-later-names.md)
+- [Iceberg's appends were confirmed before their files were synced](iceberg-appends-were-not-synced.md)
+- [Iceberg's numbered streams never gave way](iceberg-numbered-streams-never-gave-way.md)
+- [Incremental reads through Iceberg gave no rows](iceberg-incremental-reads-gave-no-rows.md)
+- [Joining two deletion vectors dropped the file's keys](joined-vector-dropped-keys.md)
+- [Joins with large key sets outgrew the heap](key-set-joins-outgrew-the-heap.md)
+- [Live files under `_staging/` were taken for notes](live-files-taken-for-notes.md)
+- [Making literals exact changed answers that were right](exact-literals-changed-right-answers.md)
+- [One key opened two merges](one-key-opened-two-merges.md)
+- [One late slot let vacuum take a retained version](late-slot-shortened-retention.md)
+- [One run under a slow clock let vacuum take a retained version](slow-clock-at-one-start.md)
+- [One small delete made a large commit of vectors stop all appends](vectors-were-joined-in-the-serial-step.md)
+- [One token could have another's batches skipped](token-used-anothers-epoch.md)
+- [One wrong bit made the upgrade deny a table](damaged-format-byte-hid-a-table.md)
+- [Packing empty files stopped streams](packing-empty-files-stopped-streams.md)
+- [Polars read deleted rows from an export](export-vector-under-an-escape.md)
+- [PyIceberg took a null list of structs for an empty one](pyiceberg-null-lists.md)
+- [PyIceberg was refused for null lists that it would not have changed](pyiceberg-refused-for-harmless-null-lists.md)
+- [Python's append changed mixed objects from pandas](python-changed-mixed-objects.md)
+- [Python's append ignored the encryption that was asked for](python-ignored-s3-encryption.md)
+- [Python's guard of mixed objects misjudged Arrow's scalars and keys of bytes](python-guard-misjudged-scalars-and-keys.md)
+- [`recover` accepted a copy whose catalog knew of later commits](recover-ignored-the-milestone.md)
+- [`recover` from the served store dropped the commits that landed while it copied](recover-dropped-commits-made-while-it-copied.md)
+- [`recover` preferred an old backup to the table beside it](recover-preferred-an-old-backup.md)
+- [`recover` ran out of memory on files of 1 MiB](recover-ran-out-of-memory.md)
+- [`recover` took another table's folder](recover-took-another-tables-folder.md)
+- [`recover` used version numbers again](recover-reused-version-numbers.md)
+- [Repeating a killed `recover --replace` dropped the commits made since](repeated-recover-dropped-commits.md)
+- [`restore` printed a whole description in place of a version](restore-printed-a-record-for-a-version.md)
+- [Rows above a narrow header were dropped](rows-above-header-dropped.md)
+- [Spark committed text that is not UTF-8](spark-wrote-text-that-is-not-utf8.md)
+- [Spark dropped a statement's options](spark-dropped-stated-options.md)
+- [Spark dropped the options on the name of a WITH query](spark-dropped-options-on-a-with-query.md)
+- [Spark gave a deletion vector to a file whose entry miscounts its rows](spark-marked-a-miscounted-file.md)
+- [Spark took an overwrite for a delete, and doubled a key](spark-took-an-overwrite-for-a-delete.md)
+- [Spark's DELETE from a view took other rows](spark-delete-from-a-view-took-other-rows.md)
+- [Spark's feed invented updates of rows with a NaN](spark-feed-invented-updates-of-nan.md)
+- [Spark's NOT IN skipped rows of a widened column](spark-not-in-on-a-narrower-file.md)
+- [The feed from the version just before a recovery gave all files as new](feed-across-a-recovery.md)
+- [The feed of rows missed a zero's sign, and Python's saw a NaN's](feed-missed-the-sign-of-zero.md)
+- [The folder with a dropped table's name held a live table](dropped-tables-folder-was-not-named.md)
+- [The Iceberg catalog acknowledged what it had ignored](iceberg-ignored-parts-of-a-request.md)
+- [The Java client's feed gave up although it made progress](feed-gave-up-despite-progress.md)
+- [The repeat of a landed Iceberg append was told that nothing was written](iceberg-repeat-taken-for-a-rollback.md)
+- [Threads that shared an Iceberg catalog were refused for a lost cookie](iceberg-threads-lost-their-cookie.md)
+- [Tokens crossed the network in the clear by default](tokens-crossed-the-network-in-the-clear.md)
+- [Two copies of a recovery made the new table skip versions](racing-recoveries-skipped-versions.md)
+- [Vacuum deleted a file that only shared its path with an imported one](vacuum-took-the-namesake-of-an-imported-file.md)
+- [Vacuum never deleted what a killed `delete` left](vacuum-left-a-killed-deletes-files.md)
+- [`verify --data` reported damage when vacuum overtook it](verify-beside-vacuum-reported-damage.md)
+- [`verify` called a log sound whose filled keys were damaged](verify-skipped-filled-keys.md)
+- [What a killed create left failed `verify` of the next table](killed-create-failed-verify.md)
+- [While roots could not be written, the sequencer filled the store](failed-roots-filled-the-store.md)
+- [With Kryo, no Spark statement could remove a file](spark-with-kryo-removed-no-file.md)
+- [`yy` read 1935 as 2035](short-year-read-a-century-late.md)
 
 ## Fixed with format 3
 
