@@ -266,7 +266,7 @@ On 3M files and one machine, it took about 2,330 commits a second in each layout
 
 ### How many coordinators
 
-Give each 4 cores and `--memory 1GiB` at any size of table. On S3 they [share their disks](../docs/stores.md#the-shared-cache). Allow **150 bytes for each stored row**, dead or alive,
+Give each 4 cores and `--memory 1GiB` at any size of table. On S3 they [share their disks](../docs/architecture.md#the-shared-cache). Allow **150 bytes for each stored row**, dead or alive,
 with four indexed columns. Each member holds its part of that, and 2 bytes for every row. Keep the share under half of `--spill-cap`, so that second copies fit and a lost member costs no reads from the store.
 
 | files, and a third more dead rows | members | each one's share | read from the store to fill it | full after |

@@ -176,12 +176,20 @@ class ConditionalMergeTest {
                 .forEach((older, newer) -> assertThatThrownBy(() -> merge(feed.formatted(older, newer), byStamp), older)
                         .hasMessageContaining("is newer"));
         Map.of(
-                        "0009", "0010",
-                        "v1", "v2",
-                        "09.50", "10.50",
-                        "2025-Q4", "2026-Q1",
-                        "0/16B3748", "0/16C0000",
-                        "01ARZ3NDEKTSV4RRFFQ69G5FAV", "01BX5ZZKBKACTAV9WEVGEMMVRZ")
+                        "0009",
+                        "0010",
+                        "v1",
+                        "v2",
+                        "v1.8",
+                        "v1.9",
+                        "09.50",
+                        "10.50",
+                        "2025-Q4",
+                        "2026-Q1",
+                        "0/16B3748",
+                        "0/16C0000",
+                        "01ARZ3NDEKTSV4RRFFQ69G5FAV",
+                        "01BX5ZZKBKACTAV9WEVGEMMVRZ")
                 .forEach((older, newer) -> {
                     merge(feed.formatted(older, newer), byStamp);
                     assertThat(cluster.select("SELECT id FROM t WHERE source = '" + newer + "'"))

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * that is finer than a {@code float} is compared as a {@code double}, and the other cases are refused.
  */
 public final class ExactLiterals {
-    private static final Pattern TIME =
-            Pattern.compile(".*\\d[T\\s]+(?<clock>\\d+:[\\d:]+)(?:\\.(?<fraction>\\d*))?(?<zone>.*)", Pattern.DOTALL);
+    private static final Pattern TIME = Pattern.compile(
+            "\\s*-?\\d+\\D\\d+\\D\\d+[T\\s]+(?<clock>\\d+:[\\d:]+)(?:\\.(?<fraction>\\d*))?(?<zone>.*)",
+            Pattern.DOTALL);
     private static final Pattern UTC = Pattern.compile("(?i)\\s*(Z|(Etc/)?(UTC|GMT))?\\s*([-+][0:]+)?\\s*");
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
 

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +28,7 @@ final class LocalFileStandIns {
     private final Engine engine;
     private final byte[] text;
     private final List<String> tables = new ArrayList<>();
+    private final Set<String> queryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     private LocalFileStandIns(Engine engine, String sql) {
         this.engine = engine;
@@ -34,7 +37,10 @@ final class LocalFileStandIns {
 
     static Optional<JsonNode> boundPlan(Engine engine, String sql) {
         LocalFileStandIns standIns = new LocalFileStandIns(engine, sql);
-        standIns.visit(Introspection.parse(engine, sql));
+        JsonNode tree = Introspection.parse(engine, sql);
+        tree.findValues("cte_map").forEach(with -> with.path("map")
+                .forEach(query -> standIns.queryNames.add(query.path("key").asText())));
+        standIns.visit(tree);
         Optional<JsonNode> plan = Introspection.boundPlan(engine, new String(standIns.text, UTF_8));
         standIns.tables.forEach(table -> engine.execute("DROP TABLE " + table));
         return plan;
@@ -48,7 +54,7 @@ final class LocalFileStandIns {
             replace(start, node.path("query_location_length").asInt(), alias.isEmpty() ? function : alias);
         } else if (node.path("type").asText().equals("BASE_TABLE") && start >= 0) {
             Matcher file = FILE.matcher(new String(text, start, text.length - start, UTF_8));
-            if (file.lookingAt()) {
+            if (file.lookingAt() && !queryNames.contains(node.path("table_name").asText())) {
                 // A stated alias follows what is replaced. Without one, DuckDB takes the first word of the file's name.
                 String stem = node.path("table_name").asText().replaceFirst("(?s)(.*/)?\\.*([^.]*).*", "$2");
                 replace(start, file.group().getBytes(UTF_8).length, alias.isEmpty() ? stem : "");

@@ -17,6 +17,7 @@ final class TextOrder {
     private static final String COUNTS = String.join(
             "|",
             "\\d+\\.\\d+",
+            "[vV]\\d+(\\.\\d+)+",
             "[A-Za-z][A-Za-z_.-]*\\d+(:\\d+)?",
             "\\d{4}-?[QWH]?\\d{1,2}",
             "\\d{4}-\\d\\d-\\d\\d[T _-][\\d:.]+Z?",
