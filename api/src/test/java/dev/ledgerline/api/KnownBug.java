@@ -12,8 +12,8 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a test of a promise that an open bug breaks. The test is reported as skipped while one of its assertions fails,
- * and fails once they all hold. Any other exception is a failure as usual, so a broken test cannot pass for the bug.
+ * Marks a test of a promise that an open bug breaks. The test is reported as skipped while an assertion fails as stated,
+ * and fails once they all hold. Anything else is a failure as usual, so a broken test cannot pass for the bug.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -22,14 +22,17 @@ public @interface KnownBug {
     /** The name of the bug's file in {@code journal/bugs}. */
     String value();
 
+    /** A part of the message of the assertion that the bug breaks. */
+    String failsWith();
+
     /** Turns the outcome of a marked test around. */
     final class ExpectFailure implements InvocationInterceptor {
         @Override
         public void interceptTestMethod(
                 Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
                 throws Throwable {
-            expectFailure(
-                    test, call.getExecutable().getAnnotation(KnownBug.class).value());
+            KnownBug bug = call.getExecutable().getAnnotation(KnownBug.class);
+            expectFailure(test, bug.value(), bug.failsWith());
         }
 
         @Override
@@ -39,10 +42,13 @@ public @interface KnownBug {
             interceptTestMethod(test, call, context);
         }
 
-        static void expectFailure(Invocation<Void> test, String bug) throws Throwable {
+        static void expectFailure(Invocation<Void> test, String bug, String failsWith) throws Throwable {
             try {
                 test.proceed();
             } catch (AssertionError expected) {
+                if (!String.valueOf(expected.getMessage()).contains(failsWith)) {
+                    throw expected;
+                }
                 throw new TestAbortedException("Failed as expected, for the known bug " + bug, expected);
             }
             throw new AssertionError("The known bug " + bug + " no longer shows. Remove the mark and the known issue.");

@@ -10,13 +10,13 @@ import org.opentest4j.TestAbortedException;
 class KnownBugTest {
     @Test
     void aBugThatShowsDoesNotFailTheBuild() {
-        assertThatThrownBy(() -> expectFailure(() -> fail("wrong"), "some-bug"))
+        assertThatThrownBy(() -> expectFailure(() -> fail("wrong"), "some-bug", "wrong"))
                 .isInstanceOf(TestAbortedException.class);
     }
 
     @Test
     void aBugThatIsGoneFailsTheBuild() {
-        assertThatThrownBy(() -> expectFailure(() -> null, "some-bug"))
+        assertThatThrownBy(() -> expectFailure(() -> null, "some-bug", "wrong"))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("some-bug no longer shows");
     }
@@ -27,7 +27,15 @@ class KnownBugTest {
                         () -> {
                             throw new IllegalStateException();
                         },
-                        "some-bug"))
+                        "some-bug",
+                        "wrong"))
                 .isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void anotherAssertionDoesNotPassForTheBug() {
+        assertThatThrownBy(() -> expectFailure(() -> fail("no table"), "some-bug", "wrong"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessage("no table");
     }
 }

@@ -153,7 +153,7 @@ class ChangedTablesExportTest {
     }
 
     @Test
-    @KnownBug("export-narrower-types")
+    @KnownBug(value = "export-narrower-types", failsWith = "Polars failed")
     void polarsReadsAWidenedDecimal() throws Exception {
         addWidenedDecimal(8);
 

@@ -588,7 +588,7 @@ class LogReplayTest {
     }
 
     @Test
-    @KnownBug("delta-vacuum-after-import")
+    @KnownBug(value = "delta-vacuum-after-import", failsWith = "to exist")
     void anImportedFileOutlastsDeltasVacuum() throws IOException {
         Path file = Files.writeString(source.resolve("a"), "1");
         commit(1, add("a", 1));

@@ -112,7 +112,7 @@ class MisleadingFilesTest {
     }
 
     @Test
-    @KnownBug("pyiceberg-unbounded-int96")
+    @KnownBug(value = "pyiceberg-unbounded-int96", failsWith = "memory is needed for reading a page")
     void anInt96PageLargerThanTheMemoryCanBeChecked() {
         File written = workspace.tableFolder().resolve("wide").toFile();
         Delta.spark()
@@ -131,7 +131,7 @@ class MisleadingFilesTest {
     }
 
     @Test
-    @KnownBug("far-int96-timestamps")
+    @KnownBug(value = "far-int96-timestamps", failsWith = "before 1677 or after 2262")
     void aFarInt96TimestampCanBeExportedForSpark() {
         Field times = Field.of("times", new DataType.Array(DataType.Primitive.TIMESTAMP, true));
         String columns = "array(TIMESTAMP '9999-12-31') AS times";

@@ -124,7 +124,7 @@ class ExactLiteralsTest {
     }
 
     @Test
-    @KnownBug("literals-rounded-out-of-sight")
+    @KnownBug(value = "literals-rounded-out-of-sight", failsWith = "Expecting empty but was")
     void aFineNumberIsExactWhereverItStands() {
         assertThat(select("half IN [0.50000001] OR half IN (SELECT 0.50000001) OR half = 0.5 + 0.00000001"
                         + " OR pow(id, 53) = 9007199254740993"))
@@ -132,11 +132,20 @@ class ExactLiteralsTest {
     }
 
     @Test
-    @KnownBug("literals-rounded-out-of-sight")
+    @KnownBug(value = "literals-rounded-out-of-sight", failsWith = "size: 1 but was: 0")
     void aHiddenColumnOfALocalFileHidesNoLiteral(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
 
         assertThat(select("EXISTS (SELECT filename FROM '" + file + "') AND half < 0.50000001"))
+                .hasSize(1);
+    }
+
+    @Test
+    void whatOnlyLooksLikeATimeOrAFileIsLeftAlone(@TempDir Path folder) throws IOException {
+        assertThat(select("try_cast('gate 7 12:30 or so' AS TIMESTAMP) IS NULL"))
+                .hasSize(1);
+        Path ids = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
+        assertThat(select("id IN (WITH \"a.csv\" AS (FROM '%s') FROM \"a.csv\") AND half < 0.50000001".formatted(ids)))
                 .hasSize(1);
     }
 

@@ -113,7 +113,7 @@ class MinioLockTest {
     }
 
     @Test
-    @KnownBug("vacuum-went-on-in-the-next-folder")
+    @KnownBug(value = "vacuum-went-on-in-the-next-folder", failsWith = "but these elements did not")
     void andIfItIsHeldUpAfterItsCheck() {
         HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-after"));
     }

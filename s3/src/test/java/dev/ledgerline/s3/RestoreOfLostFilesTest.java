@@ -94,7 +94,7 @@ class RestoreOfLostFilesTest {
     }
 
     @Test
-    @KnownBug("emptied-table-of-files-elsewhere")
+    @KnownBug(value = "emptied-table-of-files-elsewhere", failsWith = "its file elsewhere is no longer")
     void theRemovalOfEverythingCanBeUndoneAfterATakeover() {
         inVersionedBucket((store, before) -> {
             TableFixture.commit(before, Edit.add("elsewhere", 1), true, CommitOptions.NONE);

@@ -419,7 +419,7 @@ class ExactValuesTest extends OnSpark {
     }
 
     @Test
-    @KnownBug("spark-char-columns-missed-rows")
+    @KnownBug(value = "spark-char-columns-missed-rows", failsWith = "ab  ")
     void alsoWhereAnEarlierReleaseHasStoredThePadding() throws IOException {
         createWithAPaddedValue("old_codes");
 

@@ -53,7 +53,7 @@ record ZerosAndNaNIT(Cluster cluster) {
     }
 
     @Test
-    @KnownBug("trino-tells-the-zeros-of-a-real-apart")
+    @KnownBug(value = "trino-tells-the-zeros-of-a-real-apart", failsWith = "1, 2")
     void soDoesOneThatTrinoKeepsToItself() {
         assertThat(idsWhere("x IN (0, 7) OR id = 9")).containsExactly("1, 2");
     }

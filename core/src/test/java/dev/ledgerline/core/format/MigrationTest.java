@@ -170,7 +170,7 @@ public class MigrationTest {
 
     /** Nothing tells it from the folder of the test above. */
     @Test
-    @KnownBug("old-import-after-the-migration")
+    @KnownBug(value = "old-import-after-the-migration", failsWith = "could not find the following")
     void aTableThatAnOldCommandWritesAfterTheMigrationIsServed() {
         removeFolder("plain");
         start().migrate();

@@ -89,7 +89,7 @@ class FullStoreTest {
     }
 
     @Test
-    @KnownBug("writers-take-the-ballast")
+    @KnownBug(value = "writers-take-the-ballast", failsWith = "code to raise a throwable")
     void aWriterLeavesTheRoomThatTheBallastHasMade() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node node = cluster.start();

@@ -221,7 +221,7 @@ class OneOutcomeTest {
     }
 
     @Test
-    @KnownBug("small-handle-serves-twice")
+    @KnownBug(value = "small-handle-serves-twice", failsWith = "code to raise a throwable")
     void aSmallHandleServesOnce() {
         byte[] handle;
         try (ChangeBuilder builder = follower.table().newChange()) {

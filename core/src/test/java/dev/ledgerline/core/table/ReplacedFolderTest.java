@@ -121,7 +121,7 @@ class ReplacedFolderTest {
 
     /** That is all which {@code rsync --delete} does to a folder with the same log. */
     @Test
-    @KnownBug("write-across-a-replaced-folder")
+    @KnownBug(value = "write-across-a-replaced-folder", failsWith = "code to raise a throwable")
     void aFileThatIsDeletedBeforeItsCommitIsMissed() throws IOException {
         storeFiles("kept", "undone-1", "undone-2", "own");
         Files.delete(folder.resolve(NAME).resolve("own"));

@@ -201,7 +201,7 @@ class StoreDatesTest {
     }
 
     @Test
-    @KnownBug("write-token-can-have-files-deleted")
+    @KnownBug(value = "write-token-can-have-files-deleted", failsWith = "to be true but was false")
     void aStrangersFileSurvivesBeingAddedAndRemoved() {
         cluster.store.create("t/notes.txt");
         node.send(Edit.add("notes.txt", 1), CommitOptions.NONE);

@@ -148,7 +148,7 @@ class SuccessionTest {
 
     /** As above, but with many tables, whose takeovers share that core. */
     @Test
-    @KnownBug("failover-on-busy-coordinators")
+    @KnownBug(value = "failover-on-busy-coordinators", failsWith = "to be less than")
     void soDoesOneThatInheritsAHundredTables() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node frozen = cluster.startRemote("frozen");

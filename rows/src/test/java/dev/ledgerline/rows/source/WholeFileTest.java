@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
@@ -347,6 +348,13 @@ class WholeFileTest {
                 .containsExactly("a", "b");
         assertThatThrownBy(() -> Source.schemaOf(engine, List.of(file("Report,May~a,b~x,y")), oneTitle, Map.of()))
                 .hasMessageContaining("it may be a title");
+    }
+
+    @Test
+    @KnownBug(value = "rows-taken-for-titles-and-padding", failsWith = "code to raise a throwable")
+    void rowsAboveAnEmptyRowAndTheHeaderAreNotDropped() {
+        assertThatThrownBy(() -> read("a string; b string", file("A17,~,~a,b~d31,late"), TextOptions.DEFAULTS))
+                .hasMessageContaining("above the header");
     }
 
     private static TextOptions doubtful(Doubtful action) {

@@ -190,7 +190,7 @@ class HttpListenerTest {
     }
 
     @Test
-    @KnownBug("deep-damage-breaks-one-reply")
+    @KnownBug(value = "deep-damage-breaks-one-reply", failsWith = "The reply is cut off")
     void soDoesTheFirstReply() {
         assertThatCode(get("/list?pieces=3000")::reply).doesNotThrowAnyException();
     }

@@ -271,7 +271,7 @@ class SparkAppendTest extends StockSpark {
     }
 
     @Test
-    @KnownBug("iceberg-insert-only-merges-race")
+    @KnownBug(value = "iceberg-insert-only-merges-race", failsWith = "The refusal was null")
     void twoMergesThatOnlyInsertLeaveAKeyOnce() throws IOException {
         create("merged", PLAIN, "");
         String merge =

@@ -653,7 +653,7 @@ class StockSparkTest extends StockSpark {
     }
 
     @Test
-    @KnownBug("iceberg-nan-partitions-and-mapped-lists")
+    @KnownBug(value = "iceberg-nan-partitions-and-mapped-lists", failsWith = "[col-1, list, eleme")
     void aListInAFileFromAMappedDeltaTableCanBeRead() throws IOException {
         TableClient table = createMapped("lists", "tags");
         Dataset<Row> stored = spark.sql("SELECT array('a') AS `col-1`")
@@ -665,7 +665,7 @@ class StockSparkTest extends StockSpark {
     }
 
     @Test
-    @KnownBug("iceberg-count-hangs")
+    @KnownBug(value = "iceberg-count-hangs", failsWith = "to be true but was false")
     void aPlanThatIsLeftAtItsFirstDeleteFileFreesItsWorkers() throws Exception {
         append("left", parquet("SELECT 1L AS a, 2L AS b"));
         Path swapped = commitDirectly("left", "b a");
