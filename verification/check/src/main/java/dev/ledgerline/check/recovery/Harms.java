@@ -8,6 +8,7 @@ import dev.ledgerline.check.load.Crowd;
 import dev.ledgerline.check.process.LocalCluster;
 import dev.ledgerline.check.process.Shell;
 import dev.ledgerline.check.process.Shell.Harm;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Kills and pauses commands amid their work. Most of a command's time goes to starting up, so the moment counts from
@@ -32,11 +34,14 @@ final class Harms {
     private final Random random;
     private final CountDownLatch ended = new CountDownLatch(1);
 
-    /** A command is at work once a name that begins with {@code prefix} has appeared in {@code folder}. */
-    record Moment(String command, Path folder, String prefix) {
-        private List<String> traces() {
-            return List.of(Objects.requireNonNullElse(
-                    folder.toFile().list((parent, name) -> name.startsWith(prefix)), new String[0]));
+    /** A command is at work once a name that begins with {@code prefix} has appeared {@code depth} steps below {@code folder}. */
+    record Moment(String command, Path folder, int depth, String prefix) {
+        private List<File> traces() {
+            Stream<File> found = Stream.of(folder.toFile());
+            for (int step = 0; step < depth; step++) {
+                found = found.flatMap(parent -> Stream.of(Objects.requireNonNullElse(parent.listFiles(), new File[0])));
+            }
+            return found.filter(file -> file.getName().startsWith(prefix)).toList();
         }
     }
 
@@ -49,15 +54,15 @@ final class Harms {
 
     Moment amidAppend(Holder holder) {
         String folder = holder.location().substring(holder.location().lastIndexOf('/') + 1);
-        return new Moment("append", cluster.folderOf(folder).resolve("_staging"), "");
+        return new Moment("append", cluster.folderOf(folder).resolve("_staging"), 1, "");
     }
 
     Moment amidBackup() {
-        return new Moment("backup", cluster.backupFolderOf(NAME).resolve("data"), "");
+        return new Moment("backup", cluster.backupFolderOf(NAME).resolve("data"), 2, "");
     }
 
     Moment amidRecovery() {
-        return new Moment("recover", cluster.folderOf(""), NAME + "~");
+        return new Moment("recover", cluster.folderOf(""), 1, NAME + "~");
     }
 
     /** A kill, a pause until the name has another table, or nothing. */
@@ -103,7 +108,7 @@ final class Harms {
 
     /** Returns whether the process still runs. Short delays are the likeliest, since the work may be brief. */
     private boolean await(Moment moment, Process process, String fate) throws InterruptedException {
-        Set<String> earlier = Set.copyOf(moment.traces());
+        Set<File> earlier = Set.copyOf(moment.traces());
         while (earlier.containsAll(moment.traces())) {
             if (process.waitFor(10, TimeUnit.MILLISECONDS) || hasRelented()) {
                 return false;
