@@ -34,16 +34,21 @@ record FolderSource(String location, StoredLog log, TableImage image, DataFolder
         }
     }
 
-    /** A copy's catalog may be older than its logs, or absent. */
-    private static void requireLastOfName(TableState end, String name, Store folder) {
+    /** How a log has lost the name, unless it still has it or was dropped. */
+    static @Nullable String fateOf(TableState end, String name) {
         CatalogRecord departure = end.naming().departure();
         Rename rename = departure == null ? null : departure.rename();
         CatalogRecord successor = end.successor();
-        String fate = rename != null && !rename.to().equals(name)
+        return rename != null && !rename.to().equals(name)
                 ? "renamed to " + rename.to()
                 : successor != null && successor.placement() != null
                         ? "replaced by the one in " + successor.placement().location()
                         : null;
+    }
+
+    /** A copy's catalog may be older than its logs, or absent. */
+    private static void requireLastOfName(TableState end, String name, Store folder) {
+        String fate = fateOf(end, name);
         if (fate != null) {
             throw LedgerlineException.notFound(
                     "The table in " + folder.location() + " is no longer " + name + ": it was " + fate

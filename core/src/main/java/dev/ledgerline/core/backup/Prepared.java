@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param image whose runs lie beside this, have no dead rows, and name no imported root
  * @param highestVersion of those that the source tells of
- * @param ofServedTable whether it is to stand for the newest version of the table that it replaces
+ * @param ofServedTable whether it is to stand for the newest version of the table that it replaces. Null in
+ *     format 3
  */
 record Prepared(
         @Tag("i") TableImage image,
         @Tag("h") long highestVersion,
-        @Tag("s") boolean ofServedTable) {
+        @Tag("s") @Nullable Boolean ofServedTable) {
     static final String NAME = "prepared";
 
     static @Nullable Prepared in(Store logFolder) {

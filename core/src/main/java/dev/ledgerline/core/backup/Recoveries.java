@@ -91,7 +91,7 @@ public final class Recoveries {
         FirstSlots log = new FirstSlots(root, name, placement, resources);
         long earlier =
                 Math.max(Math.max(image.version(), prepared.highestVersion()), lastVersionBeforeDrop(intent.follows()));
-        long lastOldVersion = prepared.ofServedTable()
+        long lastOldVersion = Boolean.TRUE.equals(prepared.ofServedTable())
                 ? image.version()
                 : Objects.requireNonNullElse(intent.lastOldVersion(), Long.MAX_VALUE);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -252,10 +252,17 @@ public final class Recoveries {
                     && intent.source().equals(source)
                     && Objects.equals(intent.follows(), last)
                     && Objects.equals(intent.lastOldVersion(), lastOldVersion)
+                    && !wasPreparedInFormat3(placement)
                     && FirstSlots.isUntouched(new FirstSlots(root, name, placement, resources).state());
         } catch (CorruptException e) {
             return false;
         }
+    }
+
+    /** Such a copy does not say which commits it may drop. */
+    private boolean wasPreparedInFormat3(Placement placement) {
+        Prepared prepared = Prepared.in(placement.logFolder(root));
+        return prepared != null && prepared.ofServedTable() == null;
     }
 
     /** Never the name's own folder, in which a copy made by hand may lie. */

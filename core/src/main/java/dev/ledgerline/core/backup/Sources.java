@@ -5,6 +5,7 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
@@ -144,9 +145,23 @@ record Sources(Copier copier, Recover.Options options) {
         Placement named = Objects.requireNonNull(holder.placement());
         List<Placement> logs = new ArrayList<>(List.of(named));
         if (record.placement() == null && !named.location().equals(name)) {
-            new FolderLogs(store.under(name)).logs().forEach(one -> logs.add(new Placement(name, one)));
+            new FolderLogs(store.under(name))
+                    .logs().stream()
+                            .map(one -> new Placement(name, one))
+                            .filter(log -> mayStillHave(name, LogIn.of(store, log, null)))
+                            .forEach(logs::add);
         }
         return logs;
+    }
+
+    /** A copy that was put back may. The name's first table has ended or left it, and its log says so. */
+    private boolean mayStillHave(String name, LogIn place) {
+        try (StoredLog log = new StoredLog(place, copier.resources())) {
+            TableState end = log.newest();
+            return end.exists() && end.version() > 0 && FolderSource.fateOf(end, name) == null;
+        } catch (CorruptException e) {
+            return true;
+        }
     }
 
     /** What a recovery left that was killed is no rival of its own source. */

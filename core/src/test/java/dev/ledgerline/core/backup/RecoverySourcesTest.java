@@ -66,6 +66,35 @@ class RecoverySourcesTest {
                 .hasMessageContainingAll("copy/t/", "copy/t~");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"dropped", "renamed", "replaced"})
+    void theLastTableThatWasDroppedHasNoRivalInTheFirst(String fate) {
+        switch (fate) {
+            case "dropped" -> node.table().drop();
+            case "renamed" -> node.table().renameTo("archive", null);
+            default -> {
+                node.recover(REPLACE, "served");
+                node.table().drop();
+            }
+        }
+        node.create().append("own").table().drop();
+
+        node.recover(FREE, "served");
+        assertThat(node.contents()).containsOnlyKeys("own");
+    }
+
+    @Test
+    void butItHasOneInACopyThatWasPutBack() {
+        site.copy("served/t/", "aside/");
+        node.table().drop();
+        node.create().append("own").table().drop();
+        site.remove("served/t/");
+        site.copy("aside/", "served/t/");
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> node.recover(FREE, "served"))
+                .hasMessageContainingAll("served/t/", "served/t~");
+    }
+
     @Test
     void aStoreWithBothBackupsAndATableOfTheNameNamesBoth() {
         node.backup(Site.PLAIN, "second");

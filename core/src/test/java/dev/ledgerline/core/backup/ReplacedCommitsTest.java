@@ -9,7 +9,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.backup.Site.Node;
+import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +56,29 @@ class ReplacedCommitsTest {
             }
         }
     }
+
+    @Test
+    void soItDoesIfAnEarlierReleaseLeftThatCopyUnpublished() {
+        Recoveries recoveries = node.recoveries();
+        Store served = node.store.under(Site.SERVED);
+        assertRefused(
+                ErrorCode.BUSY, () -> new Recover(node.copier(), REPLACE).run(served, NAME, recoveries::begin, id -> {
+                    Store log = Placement.of(NAME, false, id).logFolder(served);
+                    TableImage image = Prepared.in(log).image();
+                    log.delete(List.of(Prepared.NAME));
+                    Envelope.PREPARED.create(log, Prepared.NAME, new PreparedInFormat3(image));
+                    throw LedgerlineException.busy("The request is lost.");
+                }));
+
+        assertRefused(ErrorCode.CONFLICT, () -> new Recover(node.copier(), REPLACE)
+                .run(served, NAME, recoveries::begin, id -> {
+                    node.append("kept");
+                    return recoveries.publish(id);
+                }));
+        assertThat(node.contents()).containsKey("kept");
+    }
+
+    record PreparedInFormat3(@Tag("i") TableImage image) {}
 
     @Test
     void aRepeatAfterADeathAtAnyStepKeepsWhatTheRecoveredTableHasAcknowledged() {
