@@ -23,6 +23,7 @@ public final class Decisions {
             @Tag("n") @Nullable Long number,
             @Tag("i") @Nullable String tableId) {
         public static final Decision REFUSED = new Decision(null, null);
+        private static final Decision NO_TABLE = as(-1);
 
         public static Decision as(long number) {
             return new Decision(number, null);
@@ -40,6 +41,11 @@ public final class Decisions {
             store.makeDurable(hash);
         }
         return found;
+    }
+
+    /** Settles whether a refused request's answer is a conflict, or that it has no table. The first proposal holds. */
+    public boolean isConflict(String hash, boolean proposed) {
+        return decide(hash, proposed ? Decision.REFUSED : Decision.NO_TABLE).equals(Decision.REFUSED);
     }
 
     /** Returns the decision that holds for good: {@code proposed}, unless another copy came first. */

@@ -148,7 +148,7 @@ final class NameChanges {
      * @param version if given, it conflicts unless that is the table's newest
      */
     String drop(NameKey key, TablePin pin, @Nullable Long version) {
-        return key.keepingConflict(":" + version, () -> attemptDrop(key, pin, version));
+        return key.keepingRefusal(pin, ":" + version, () -> attemptDrop(key, pin, version));
     }
 
     private String attemptDrop(NameKey key, TablePin pin, @Nullable Long version) {
@@ -323,7 +323,12 @@ final class NameChanges {
                 if (source.damage != null) {
                     throw source.damage;
                 }
-                source.table.router().send(new Request.CancelRenames());
+                try {
+                    source.table.router().send(new Request.CancelRenames());
+                } catch (LedgerlineException e) {
+                    // A peer's answer keeps only its code.
+                    throw e.code() == ErrorCode.NOT_FOUND ? new TableEndedException(rename.from()) : e;
+                }
             }
             return source;
         });

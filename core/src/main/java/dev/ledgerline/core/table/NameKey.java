@@ -7,6 +7,7 @@ import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Decisions;
 import dev.ledgerline.core.catalog.Decisions.Decision;
 import dev.ledgerline.core.commit.KeySearch;
+import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.state.Identity;
 import dev.ledgerline.core.state.TableState;
 import java.util.Objects;
@@ -95,11 +96,7 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
         Long met = (isRepeatable ? decisions.decide(KeySearch.hash("met:" + hash + statedId), proposed) : proposed)
                 .number();
         if (met == null) {
-            throw isThere
-                    ? LedgerlineException.notFound(
-                            "A copy of this request found no table " + name + ", and their"
-                                    + " Idempotency-Key keeps that outcome. Nothing was written. To try it anew, give it another key.")
-                    : notFound.get();
+            throw isThere ? foundNoTableBefore() : notFound.get();
         } else if (!isThere) {
             Long reserved = decisions.decide(hash, Decision.as(met)).number();
             if (reserved != null && isLost(reserved)) {
@@ -136,16 +133,25 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
                 version);
     }
 
-    /** Runs a drop or a rename. If a copy was {@linkplain #admit refused}, that answer holds although its table has gone. */
-    String keepingConflict(String condition, Supplier<String> change) {
+    /** Runs a drop or a rename. Of two reasons to refuse it, all copies are given the one that was told first. */
+    String keepingRefusal(TablePin pin, String condition, Supplier<String> change) {
+        String told = KeySearch.hash("told:" + hash + condition + ":" + (pin.isGiven() ? pin.id() : ""));
         try {
             return change.get();
         } catch (LedgerlineException e) {
-            boolean wasRefused = e.code() == ErrorCode.NOT_FOUND
-                    && isRepeatable
-                    && Decision.REFUSED.equals(decisions.find(attemptOf(condition)));
-            throw wasRefused ? refusedBefore(0) : e;
+            boolean isConflict = e.code() == ErrorCode.CONFLICT;
+            if (!isRepeatable
+                    || !(isConflict || e.code() == ErrorCode.NOT_FOUND)
+                    || decisions.isConflict(told, isConflict) == isConflict) {
+                throw e;
+            }
+            throw isConflict ? foundNoTableBefore() : refusedBefore(0);
         }
+    }
+
+    private LedgerlineException foundNoTableBefore() {
+        return LedgerlineException.notFound("A copy of this request found no table " + name + ", and their"
+                + " Idempotency-Key keeps that outcome. Nothing was written. To try it anew, give it another key.");
     }
 
     private String attemptOf(String condition) {

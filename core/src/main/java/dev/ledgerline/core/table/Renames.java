@@ -19,34 +19,34 @@ record Renames(NameChanges names, Catalog catalog) {
             throw LedgerlineException.badRequest("The table is named " + to + " already.");
         }
         NameKey key = names.keyOf(from, "rename " + from + " " + to, given);
-        String id = names.sameKeyFor(to, key)
-                .keepingConflict(
-                        "",
-                        () -> names.attempt(from, source -> {
-                            String earlier = key.outcome(source.state());
-                            if (earlier != null) {
-                                return earlier;
-                            } else if (source.damage() != null) {
-                                throw source.damage();
-                            }
-                            CatalogRecord record = source.record();
-                            TableState state = source.state();
-                            if (!names.meets(key, source, pin) || record == null || state == null) {
-                                return null;
-                            }
-                            pin.require(state.id());
-                            if (!key.reserve(source.nextNumber())) {
-                                return null;
-                            }
-                            Rename rename = reserve(names.sameKeyFor(to, key), record, state);
-                            key.carryOver(state);
-                            CatalogRecord departure =
-                                    record.dropping(state.id(), key.hash()).with(rename);
-                            return names.publish(source, departure, null, Long.MAX_VALUE)
-                                            .equals(departure)
-                                    ? state.id()
-                                    : null;
-                        }));
+        String id = key.keepingRefusal(
+                pin,
+                "",
+                () -> names.attempt(from, source -> {
+                    String earlier = key.outcome(source.state());
+                    if (earlier != null) {
+                        return earlier;
+                    } else if (source.damage() != null) {
+                        throw source.damage();
+                    }
+                    CatalogRecord record = source.record();
+                    TableState state = source.state();
+                    if (!names.meets(key, source, pin) || record == null || state == null) {
+                        return null;
+                    }
+                    pin.require(state.id());
+                    if (!key.reserve(source.nextNumber())) {
+                        return null;
+                    }
+                    Rename rename = reserve(names.sameKeyFor(to, key), record, state);
+                    key.carryOver(state);
+                    CatalogRecord departure =
+                            record.dropping(state.id(), key.hash()).with(rename);
+                    return names.publish(source, departure, null, Long.MAX_VALUE)
+                                    .equals(departure)
+                            ? state.id()
+                            : null;
+                }));
         // Whoever looks at the new name publishes its record.
         LedgerlineException.afterWriting(
                 "The table was renamed to " + to, () -> Optional.ofNullable(catalog.newest(to)));

@@ -132,6 +132,45 @@ class RenameTest {
                 });
     }
 
+    @Test
+    void aRenameThatLostItsNewNameKeepsItsConflictOnceItsTableHasGone() {
+        atEachStep(
+                node -> node.table().renameTo(NEW, "k"),
+                other -> failureOf(() -> other.ledger.create(NEW, Cluster.DEFINITION)),
+                (node, failure) -> {
+                    if (failure == ErrorCode.CONFLICT) {
+                        node.table().drop();
+                        assertThat(failureOf(() -> node.table().renameTo(NEW, "k")))
+                                .isEqualTo(failure);
+                    }
+                });
+    }
+
+    @Test
+    void theDropOfATableThatReservedANameRefusesNoCreateOfIt() {
+        Node dying = cluster.start();
+        dying.store.at(
+                0,
+                Kind.CREATE.of(Catalog.nameOf(NEW, 0)),
+                () -> dying.store.crashAt(0, Kind.CREATE.of("/_ledgerline/")));
+        assertThatThrownBy(() -> dying.table().renameTo(NEW, null)).isInstanceOf(SimulatedCrash.class);
+
+        Node former = cluster.start("sequencer");
+        former.append(1);
+        Node node = cluster.start("follower");
+        node.link = delivery -> {
+            node.link = Cluster.Delivery::arrive;
+            Node next = cluster.start();
+            next.append(1);
+            former.version();
+            next.table().drop();
+            return delivery.arrive();
+        };
+
+        node.ledger.create(NEW, Cluster.DEFINITION);
+        assertThat(node.ledger.tables()).containsExactly(NEW);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"drop", "third", NEW})
     void ofARenameAndARivalForItsTableOneTakesEffect(String rival) {
