@@ -119,6 +119,7 @@ None of these has a test. They come on top of the known issues that have no link
 | Rows | `optimize` fails with `version_expired` if it outlasts the retention. A row of totals is appended as data. A one-column file with a blank second line can lose its header | Seen |
 | Rows | Beside a local file, an unused `WITH` query on a missing file is refused | Seen |
 | Rows | `--register` does not sync the files. Lengths in page headers are believed. A killed import's copies have no note | Read |
+| Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
 | Python | In a versioned bucket, each append may leave versions of its note | Read |
 | Spark | A job that exports a table and reloads it from an unrelated one gets `conflict` after another's write. `preserveCharVarcharTypeInfo` makes `CREATE TABLE` refuse `VARCHAR` | Seen |
 | Spark | A `MERGE` of over an hour outlives its key set | Read |
@@ -145,6 +146,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A condition could not name a column with a line break](conditions-took-no-name-with-a-line-break.md)
 - [A conditional drop that lost a race got `busy` for good](conditional-drop-was-busy-for-good.md)
 - [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md)
+- [A create or rename was refused because another table had ended](another-tables-end-refused-a-create.md)
 - [A damaged manifest list ended the coordinator](damaged-manifest-ended-the-coordinator.md)
 - [A damaged spill gave an index that hid a file](damaged-spill-gave-a-wrong-index.md)
 - [A damaged spill was blamed on the store](damaged-spill-was-blamed-on-the-store.md)
@@ -170,6 +172,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A moment without room left retention to one wrong clock](failed-probe-left-one-clock.md)
 - [A new table took the folder of another's imported files](new-table-took-an-imported-root.md)
 - [A new table's only column was taken for a title](only-column-taken-for-a-title.md)
+- [A recovery that an earlier release had prepared dropped commits](old-unpublished-recovery-dropped-commits.md)
 - [A refusal had Iceberg's writers delete committed files](iceberg-refusal-deleted-committed-files.md)
 - [A refused commit landed once its token's role had changed](refusal-depended-on-the-role.md)
 - [A rename that took effect answered `busy`](landed-rename-answered-busy.md)
@@ -202,6 +205,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [`backup` succeeded without any data file](backup-succeeded-without-data.md)
 - [`changes --rows --follow` stopped at the first deletion vector](follower-stopped-at-a-vector.md)
 - [Commands changed a literal to fit its type](literals-lost-offsets-and-digits.md)
+- [Copies of a refused drop or rename got two answers](refused-copies-got-two-answers.md)
 - [Counting small files outgrew the heap](packing-census-outgrew-the-heap.md)
 - [delta-rs filtered an export on the wrong column](export-reused-name.md)
 - [delta-rs misapplied an export's deletion vectors](export-vectors-in-delta-rs.md)
@@ -230,6 +234,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [Python's append ignored the encryption that was asked for](python-ignored-s3-encryption.md)
 - [Python's guard of mixed objects misjudged Arrow's scalars and keys of bytes](python-guard-misjudged-scalars-and-keys.md)
 - [`recover` accepted a copy whose catalog knew of later commits](recover-ignored-the-milestone.md)
+- [`recover` did not find the last table that was dropped](first-table-was-a-rival-of-the-last.md)
 - [`recover` from the served store dropped the commits that landed while it copied](recover-dropped-commits-made-while-it-copied.md)
 - [`recover` preferred an old backup to the table beside it](recover-preferred-an-old-backup.md)
 - [`recover` ran out of memory on files of 1 MiB](recover-ran-out-of-memory.md)
@@ -249,6 +254,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [The feed from the version just before a recovery gave all files as new](feed-across-a-recovery.md)
 - [The feed of rows missed a zero's sign, and Python's saw a NaN's](feed-missed-the-sign-of-zero.md)
 - [The folder with a dropped table's name held a live table](dropped-tables-folder-was-not-named.md)
+- [The guards on literals and on a source's order refused right uses](new-guards-refused-right-uses.md)
 - [The Iceberg catalog acknowledged what it had ignored](iceberg-ignored-parts-of-a-request.md)
 - [The Java client's feed gave up although it made progress](feed-gave-up-despite-progress.md)
 - [The repeat of a landed Iceberg append was told that nothing was written](iceberg-repeat-taken-for-a-rollback.md)

@@ -15,4 +15,4 @@ Treating a copy as a checkpoint was dropped: a staging table that is emptied and
 **Test.** `CopiesTest`. `TwinJobsTest.aCopyInFilesUndoesABadLoad` made the very calls of this bug on purpose. It now expects `conflict`, and then its old result with `readVersion = none`.
 
 **Cost.** An application that has read a table, and overwrites it from unrelated files after another's write, must say `readVersion = none`.
-Only a stated `readVersion` ties a copy that another application made, or one made by time travel or by a stream, to its version.
+Only a stated `readVersion` ties a copy that another application made, or one made by time travel or by a stream, to its version. `TwinJobsTest.aCopyByTimeTravelUndoesNoAppendUnasked` shows that, and is expected to fail.
