@@ -11,6 +11,7 @@ Fixed. Listed as stress/08, and as budgets/03 (J43). Breaks L2.
 **Fix.** They know each commit's sort, and the spills of upkeep, such as index builds and compactions. Work that would fit without the others gets `busy`.
 
 **Test.** `LocalDiskTest.aSortThatWouldFitAloneIsToldToTryAgain` and `aCommitThatUpkeepCrowdsOutIsToldToTryAgain`.
+`LocalDiskTest.aCommitThatAnotherRequestsScratchFilesCrowdOutIsToldToTryAgain`, an expected failure, shows the refusal beside scratch files without an owner.
 
 **Cost.** A commit that can never fit may get `busy` first, while other work spills. The scratch files of other requests, such as `verify`, have
 no owner in the accounts, so work that they crowd out still gets `spill_cap_exceeded`.

@@ -11,5 +11,6 @@ Fixed. Broke the promises of `verify` and of `recover --replace`.
 **Fix.** `verify` reports it. A new sequencer and `checkpoint --full` store another copy. If all are damaged, `drop` and `recover` work the record out from the logs, so that the old one is sealed as usual. They still fail if the record before it is lost too.
 
 **Test.** `DamagedCatalogTest`.
+`DamagedCatalogTest.aTableWhoseLastTwoRecordsAreLostIsReplaced`, an expected failure, shows the loss of two records.
 
 **Cost.** None.

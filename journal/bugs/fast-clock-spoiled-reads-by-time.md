@@ -13,5 +13,6 @@ Fixed for every coordinator whose clock agrees with the store's. Broke R1.
 **What is left.** History shows the wrong dates. A coordinator that disagrees with the store cannot tell which is right, and goes by those dates. So does a read from before the date of a table's creation.
 
 **Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`.
+`WrongClockTest.theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock`, an expected failure, shows the future dates.
 
 **Cost.** A read by time searches the log once more, and asks for one slot's date.

@@ -18,5 +18,6 @@ A store that confirms what it has not synced can do that, so MinIO's setting in 
 **What is left.** Reads do not wait for a milestone, since a full store must still be read. So a version that was served but never acknowledged may rest on its slot alone.
 
 **Test.** `UnfinishedCopyTest.aCommitIsMissedThoughItsCoordinatorDiedWithItsReply`, and the one after it.
+`UnfinishedCopyTest.aCommitIsMissedThoughItsMilestoneIsLostToo`, an expected failure, shows the loss of both objects.
 
 **Cost.** On S3 a commit takes three round trips in place of two, and each slot costs one more PUT and a share of a delete. In a directory it is one more synced file.

@@ -28,5 +28,6 @@ A [slow clock](slow-clock-at-one-start.md) took one more rule.
 while another on the same directory starts with it, the time for which both run counts twice at the second.
 
 **Test.** `OnlyClockTest`, and `WrongClockTest` for two clocks.
+`OnlyClockTest.aFirstStartWithAClockThatIsAheadEndsNothingEarly`, an expected failure, shows the wrong clock at the first start.
 
 **Cost.** On a directory, each restart of the machine lengthens periods by the time from its last coordinator's end to the next one's start, and by up to ten minutes more.

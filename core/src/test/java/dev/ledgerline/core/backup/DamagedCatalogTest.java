@@ -3,9 +3,11 @@ package dev.ledgerline.core.backup;
 import static dev.ledgerline.core.backup.Site.REPLACE;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;
@@ -73,6 +75,23 @@ class DamagedCatalogTest {
         site.start().ledger.rebuildRecordIfLost(Site.NAME);
         site.start().table().drop();
         assertThat(site.start().create().contents()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "damaged-catalog-record", failsWith = "a recovery without the last two records")
+    void aTableWhoseLastTwoRecordsAreLostIsReplaced() {
+        node.backup();
+        List<String> earlier = newestCopies();
+        node.recover(REPLACE);
+        assertThat(newestCopies()).doesNotContainAnyElementsOf(earlier);
+        earlier.forEach(copy -> site.objects().flipBit(copy, 20));
+        newestCopies().forEach(copy -> site.objects().flipBit(copy, 20));
+        Node restarted = site.start();
+
+        assertThatCode(() -> restarted.recover(REPLACE))
+                .as("a recovery without the last two records")
+                .doesNotThrowAnyException();
+        assertThat(restarted.contents()).containsOnlyKeys("a");
     }
 
     private List<String> newestCopies() {

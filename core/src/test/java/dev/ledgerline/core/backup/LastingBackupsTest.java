@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.store.StoreStep;
 import java.util.List;
@@ -110,6 +111,18 @@ class LastingBackupsTest {
         assertThat(site.backedUp()).isEqualTo(node.contents());
         assertThat(site.backedUp(Site.FREE.withBackup(1L))).isEqualTo(first);
         assertThat(node.backup(CHECK).copiedFiles()).isZero();
+    }
+
+    @Test
+    @KnownBug(value = "backups-kept-a-file-that-was-mended", failsWith = "the files of the newest backup")
+    void aFileThatRotsDoesNotReplaceItsSoundCopy() {
+        node.backup();
+        site.objects().flipBit("served/t/a", 2);
+        node.table().checkpoint(true);
+
+        node.backup();
+
+        assertThat(site.backedUp()).as("the files of the newest backup").isEqualTo(first);
     }
 
     @Test

@@ -5,8 +5,10 @@ import static dev.ledgerline.core.store.StoreContract.randomBytes;
 import static dev.ledgerline.core.store.StoreContract.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
@@ -135,6 +137,20 @@ class LocalDiskTest {
                 assertFailsWith(
                         ErrorCode.SPILL_CAP_EXCEEDED, "cap of", () -> spill.create("b", ByteBuffer.allocate(800_000)));
             }
+        }
+    }
+
+    @Test
+    @KnownBug(value = "commits-that-fit-the-spill-cap-got-507", failsWith = "the refusal of a commit that fits alone")
+    void aCommitThatAnotherRequestsScratchFilesCrowdOutIsToldToTryAgain() {
+        try (Spill sort = disk.newSortSpill();
+                Spill scratch = disk.newSpill()) {
+            scratch.create("a", ByteBuffer.allocate(700_000));
+
+            assertThatThrownBy(() -> sort.create("a", ByteBuffer.allocate(500_000)))
+                    .isInstanceOfSatisfying(LedgerlineException.class, refusal -> assertThat(refusal.code())
+                            .as("the refusal of a commit that fits alone")
+                            .isEqualTo(ErrorCode.BUSY));
         }
     }
 

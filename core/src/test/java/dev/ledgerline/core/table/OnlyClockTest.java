@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -144,6 +145,22 @@ class OnlyClockTest {
             cluster.clock.advance(LONGER.dividedBy(3));
             assertThat(vacuumAt(cluster.start())).isEqualTo(boot == 2 ? 1 : 0);
         }
+    }
+
+    @Test
+    @KnownBug(value = "only-clock-is-wrong", failsWith = "files vacuumed within their retention")
+    void aFirstStartWithAClockThatIsAheadEndsNothingEarly() {
+        shareClock(true);
+        node.append(1);
+        node.commit(Edit.remove("file-1"));
+        // Earlier releases kept no record of the time.
+        cluster.store.objects().delete(cluster.store.objects().list("_catalog/_clock/", "", 100));
+
+        cluster.clock.setWrongBy(MONTH);
+
+        assertThat(vacuumAt(cluster.start()))
+                .as("files vacuumed within their retention")
+                .isZero();
     }
 
     private void shareClock(boolean storeTells) {

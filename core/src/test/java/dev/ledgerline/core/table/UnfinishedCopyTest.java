@@ -2,9 +2,11 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -85,6 +87,22 @@ class UnfinishedCopyTest {
 
         node.store.heal();
         assertThat(node.send(Edit.add("a", 1), keyed)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(value = "lost-last-commit-went-unnoticed", failsWith = "the refusal of a log without its last commit")
+    void aCommitIsMissedThoughItsMilestoneIsLostToo() {
+        Node first = cluster.start("a");
+        first.append(2);
+        first.store.crash();
+        holdBackLastSlots(1);
+        cluster.loseMilestones();
+
+        Node restarted = cluster.start("a");
+        assertThat(catchThrowable(restarted::version))
+                .as("the refusal of a log without its last commit")
+                .isNotNull();
+        assertWaitsForTheCopy(() -> restarted.append(1));
     }
 
     @Test

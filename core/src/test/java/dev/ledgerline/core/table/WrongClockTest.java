@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.compaction.Compactor;
@@ -165,5 +166,21 @@ class WrongClockTest {
                             .at(node.table().log().current(), second.plusSeconds(60L * version - 90)))
                     .isEqualTo(version);
         }
+    }
+
+    @Test
+    @KnownBug(value = "fast-clock-spoiled-reads-by-time", failsWith = "the date of a commit under a right clock")
+    void theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock() {
+        cluster.clock.setWrongBy(MONTH);
+        cluster.start().append(1);
+        cluster.clock.setWrongBy(Duration.ZERO);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        node = cluster.start();
+
+        node.append(1);
+
+        assertThat(node.table().history(Long.MAX_VALUE, 1).get(0).time())
+                .as("the date of a commit under a right clock")
+                .isBeforeOrEqualTo(Instant.ofEpochMilli(cluster.clock.nowMillis()));
     }
 }
