@@ -14,6 +14,7 @@ The list of owed roots was only in memory, so it ended with the successor. Now e
 **Limit.** A root above that size is left out, which takes hundreds of commits of tens of KiB each. Those versions are right, and replay more commits. Writing it before the newest root would make commits wait at every takeover.
 
 **Test.** `MissedCheckpointsTest.alsoThoseWithALongerTailThanTheSuccessorWouldAllow`, `alsoOneWhoseFirstWriteFails`, `alsoThoseThatASuccessorStillOwedWhenItEnded` and `thoseBeforeARepairCostALaterTermOneTryAndNoRoom`.
+`alsoOneOfMoreThanEightMebibytes`, an expected failure, shows the limit.
 
 **Cost.** Such a root can have up to 32 MiB. A term begins with up to two listings in the background, and one replay for each gap that cannot be filled.
 

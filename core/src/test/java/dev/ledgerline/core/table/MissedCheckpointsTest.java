@@ -4,15 +4,23 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoints that one sequencer could not write, or that did not last, are written all the same. */
@@ -60,6 +68,36 @@ class MissedCheckpointsTest {
 
             assertThat(rootVersions(b)).contains(50L, 100L, 150L, 200L, 250L, 300L);
             assertThat(cluster.start().files(At.version(301))).isEqualTo(cluster.model.at(301));
+        }
+    }
+
+    @Test
+    @KnownBug(value = "roots-owed-by-a-successor", failsWith = "the versions with a root")
+    void alsoOneOfMoreThanEightMebibytes() {
+        try (TableFixture fixture = new TableFixture(1, Cluster.DEFINITION.withCheckpointInterval(20), 256 << 20)) {
+            for (int i = 0; i < 121; i++) {
+                // Random paths do not compress, so each commit takes over 100 KiB.
+                Map<String, Long> adds = new HashMap<>();
+                while (adds.size() < 900) {
+                    adds.put(new BigInteger(1024, fixture.random).toString(32), 1L);
+                }
+                TableFixture.commit(fixture.table(), new Edit(adds, Set.of()), true, CommitOptions.NONE);
+            }
+
+            // The successor has too little memory for that tail, and so passes its checkpoints over.
+            try (TestResources small = TestResources.create(96 << 20, 1 << 30, fixture.clock, Cores.inline())) {
+                Ledger successor = Ledger.embedded(fixture.store, small.resources());
+                Table table = successor.table(TableFixture.NAME);
+                TableFixture.commit(table, Edit.add("next", 1), true, CommitOptions.NONE);
+                while (successor.checkpointDue()) {
+                    assertThat(table.describe(At.newest()).version()).isPositive();
+                }
+                successor.planner().close();
+
+                assertThat(table.log().roots().newestFirst().map(RootName::version))
+                        .as("the versions with a root")
+                        .contains(20L, 40L, 60L, 80L, 100L, 120L);
+            }
         }
     }
 
