@@ -13,5 +13,5 @@ Fixed. Listed as stress/08, and as budgets/03 (J43). Breaks L2.
 **Test.** `LocalDiskTest.aSortThatWouldFitAloneIsToldToTryAgain` and `aCommitThatUpkeepCrowdsOutIsToldToTryAgain`.
 `LocalDiskTest.aCommitThatAnotherRequestsScratchFilesCrowdOutIsToldToTryAgain`, an expected failure, shows the refusal beside scratch files without an owner.
 
-**Cost.** A commit that can never fit may get `busy` first, while other work spills. The scratch files of other requests, such as `verify`, have
+**Cost.** A commit that can never fit may get `busy` first, while other work spills. The scratch files of other requests have
 no owner in the accounts, so work that they crowd out still gets `spill_cap_exceeded`.
