@@ -132,6 +132,7 @@ None of these has a test. They come on top of the known issues that have no link
 
 Names such as `admin/26` and `J6` in these files are those of the list of bugs in 70efe6d1. [What the fixes cost](../cost-of-format-4.md) was timed for all of them together.
 
+- [A coordinator never became ready](coordinator-never-became-ready.md)
 - [`--mend-statistics` was refused once deletion vectors were off](mending-refused-once-vectors-were-off.md)
 - [`--newest-by __v` took the table's column `v`](newest-by-took-a-similar-column.md)
 - [`--newest-by` ordered times by their letters](newest-by-ordered-times-as-text.md)

@@ -42,6 +42,7 @@ public final class Readiness implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private volatile State state = State.WARMING;
     private volatile boolean hasMetPeers;
+    private volatile boolean isPrepared;
     private volatile boolean isWarm;
 
     /** Takes a function that makes a request for a URL, with the token of this coordinator. */
@@ -62,7 +63,7 @@ public final class Readiness implements AutoCloseable {
         stalls.tick(System.nanoTime());
         if (state == State.STOPPING
                 || (state == State.WARMING
-                        && !isWarm
+                        && !isPrepared
                         && (!hasMetPeers || !warmPeers().isEmpty()))) {
             return;
         }
@@ -101,7 +102,7 @@ public final class Readiness implements AutoCloseable {
                 .toList();
     }
 
-    private void prepare() {
+    void prepare() {
         try {
             await(members::hasMetAll, MEET_PEERS_WITHIN);
             hasMetPeers = true;
@@ -117,6 +118,8 @@ public final class Readiness implements AutoCloseable {
         } catch (RuntimeException e) {
             LOG.warn("The warm-up failed, so this coordinator takes traffic without it: {}", e.toString());
             becomeWarm();
+        } finally {
+            isPrepared = true;
         }
     }
 
