@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.disk.ForeignFiles;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.FileColumn;
 import dev.ledgerline.parquet.FileStatistics;
@@ -85,6 +86,7 @@ final class Registration {
         if (size < 0) {
             throw LedgerlineException.badRequest(given + " is not a file.");
         }
+        ForeignFiles.makeDurable(folder.store(), path);
         return DataFile.of(path, size)
                 .withModificationTime(remote ? 0 : Path.of(full).toFile().lastModified());
     }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.core.disk.Syncs;
 import dev.ledgerline.rows.TestCluster;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.source.TextOptions;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -69,6 +72,17 @@ class RepeatedRegistrationTest {
         register();
 
         assertThat(cluster.select("SELECT id FROM t")).hasSize(3);
+    }
+
+    @Test
+    void aRegisteredFileIsSyncedWithItsNewFolders() throws IOException {
+        Path table = Path.of(cluster.store("t").location());
+        Path inner = Files.createDirectories(table.resolve("new/inner"));
+        Path file = Files.copy(table.resolve("b.parquet"), inner.resolve("c.parquet"));
+        files = List.of(file.toString());
+
+        assertThat(Syncs.during(this::register))
+                .contains(file.toString(), inner.toString(), table + "/new", table.toString());
     }
 
     private void register() {

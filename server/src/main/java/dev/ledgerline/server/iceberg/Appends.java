@@ -13,20 +13,17 @@ import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.ForeignFiles;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.parquet.Pages;
 import dev.ledgerline.server.iceberg.Manifests.Added;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -139,20 +136,8 @@ record Appends(Resources resources, WaitingThreads readers) {
             if (nullLists != null) {
                 nullLists.requireNoneLost(pages, file.size());
             }
-            if (!folder.isRemote()) {
-                sync(file.path());
-            }
+            ForeignFiles.makeDurable(folder, file.path());
             return statistics;
-        }
-
-        /** None of Iceberg's writers does it, so a power cut would leave a confirmed version without its rows. */
-        private void sync(String path) {
-            try (FileChannel content = FileChannel.open(Path.of(folder.location(), path))) {
-                content.force(false);
-            } catch (IOException e) {
-                throw StoreException.failed("sync", folder.location() + "/" + path, e);
-            }
-            folder.makeDurable(path);
         }
     }
 }
