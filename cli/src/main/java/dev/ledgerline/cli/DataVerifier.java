@@ -11,6 +11,7 @@ import dev.ledgerline.command.Counts;
 import dev.ledgerline.command.DataFileCheck;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.fill.KeyCheck;
@@ -73,7 +74,7 @@ final class DataVerifier {
     static Findings findingsOf(Table table, long version) {
         DataVerifier verifier = new DataVerifier(table.describe(At.version(version)));
         View view = table.read(At.version(version));
-        ActionWriter writer = new ActionWriter(view.definition());
+        ActionWriter writer = new ActionWriter(view.definition(), StatsColumns.ALL, view.imported());
         for (MaskedRun run : view.files()) {
             for (long from = 0; from < run.run().rows(); from += BATCH_FILES) {
                 RoaringBitmap rows =

@@ -5,6 +5,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import java.io.IOException;
@@ -126,7 +127,7 @@ public final class FileChanges implements Iterator<FileChange> {
     public static boolean isSameFile(DataFile one, DataFile other) {
         return one.size() == other.size()
                 && one.partitionValues().equals(other.partitionValues())
-                && Objects.equals(one.root(), other.root());
+                && Objects.equals(SpareRoot.original(one.root()), SpareRoot.original(other.root()));
     }
 
     private static String wayOn(CommitInfo commit) {

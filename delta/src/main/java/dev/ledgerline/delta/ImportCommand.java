@@ -73,8 +73,11 @@ public final class ImportCommand implements Callable<Integer> {
         System.out.printf(
                 "Version %d of %s holds Delta version %d: %,d live files (%,d adds and %,d removes now).%n",
                 result.version(), table, result.deltaVersion(), result.liveFiles(), result.adds(), result.removes());
-        System.err.println("The table needs its files in " + source + ". Once Delta's writers have stopped, stop its"
-                + " OPTIMIZE and VACUUM too. If they have run, run this import again.");
+        if (!result.outlastsVacuum()) {
+            System.err.println(
+                    "The table needs its files in " + source + ", since the store can keep no hard links to them."
+                            + " Once Delta's writers have stopped, stop its OPTIMIZE and VACUUM too. If they have run, run this import again.");
+        }
         if (!result.unenforcedRules().isEmpty()) {
             System.err.println("Ledgerline does not apply these rules to new rows, so your writers must: "
                     + String.join(", ", result.unenforcedRules()) + ".");

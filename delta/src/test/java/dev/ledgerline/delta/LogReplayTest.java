@@ -10,6 +10,7 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -24,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -588,20 +590,92 @@ class LogReplayTest {
     }
 
     @Test
-    @KnownBug(value = "delta-vacuum-after-import", failsWith = "to exist")
     void anImportedFileOutlastsDeltasVacuum() throws IOException {
-        Path file = Files.writeString(source.resolve("a"), "1");
-        commit(1, add("a", 1));
-        workspace.importFrom(source);
+        Path file = importFile(1, "day=1/a");
+        importFile(2, "b");
+        assertThat(planned("day=1/a")).isEqualTo(file.toRealPath());
+
+        Files.delete(file);
+        Files.delete(source.resolve("b"));
+
+        assertThat(planned("day=1/a")).hasContent("1");
+        assertThat(planned("b")).hasContent("1");
+    }
+
+    @Test
+    @KnownBug(value = "delta-vacuum-after-import", failsWith = "a file of an earlier plan")
+    void aPlanOutlastsDeltasVacuum() throws IOException {
+        Path file = importFile(1, "a");
+        Path planned = planned("a");
 
         Files.delete(file);
 
-        String root = workspace
-                .files()
-                .get("a")
-                .path("root")
-                .asText(workspace.tableFolder().toString());
-        assertThat(Path.of(root, "a")).exists();
+        assertThat(planned).as("a file of an earlier plan").exists();
+    }
+
+    @Test
+    void anotherImportLinksTheFilesThatAnEarlierReleaseImported() throws IOException {
+        Path file = importFile(1, "a");
+        Files.delete(spare("a"));
+        Files.delete(workspace.tableFolder().resolve("_ledgerline/imports-linked"));
+
+        assertThat(workspace.importFrom(source).outlastsVacuum()).isTrue();
+        Files.delete(file);
+
+        assertThat(planned("a")).hasContent("1");
+    }
+
+    @Test
+    void aSpareCanBeCommittedAsPlannedAndGoesWithItsExpiredRemoval() throws IOException {
+        Files.delete(importFile(1, "a"));
+        Path kept = importFile(2, "b");
+        commitToTable("{'add':" + workspace.files().get("a") + "}", remove("b", 0));
+        vacuum();
+        assertThat(spare("b")).exists();
+
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).alter(new TableChange(null, Duration.ZERO)));
+        for (long end = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+                Files.exists(spare("b")) && System.nanoTime() < end; ) {
+            vacuum();
+        }
+
+        assertThat(spare("b")).doesNotExist();
+        assertThat(kept).exists();
+        assertThat(planned("a")).hasContent("1");
+    }
+
+    @Test
+    void aRefusedFirstImportKeepsNoLinks() throws IOException {
+        Path file = Files.writeString(source.resolve("a"), "1");
+        commit(1, add("a", 1), add("/elsewhere/b", 1));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("outside its folder");
+
+        assertThat(Files.getAttribute(file, "unix:nlink")).isEqualTo(1);
+    }
+
+    private void vacuum() {
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).vacuum().run(false, path -> {}));
+    }
+
+    private Path importFile(long version, String path) throws IOException {
+        Path file = source.resolve(path);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, "1");
+        commit(version, add(path, 1));
+        workspace.importFrom(source);
+        return file;
+    }
+
+    private Path planned(String path) {
+        return Path.of(workspace.files().get(path).path("root").asText(), path);
+    }
+
+    private Path spare(String path) {
+        return workspace
+                .tableFolder()
+                .resolve(SpareRoot.folderFor(workspace.describe().root()))
+                .resolve(path);
     }
 
     private void compact(long version, String... actions) throws IOException {

@@ -6,6 +6,7 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
+import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.run.MaskedRun;
@@ -122,7 +123,8 @@ final class Workspace implements AutoCloseable {
         for (MaskedRun run : view.files()) {
             RoaringBitmap rows = RoaringBitmap.bitmapOfRange(0, run.run().rows());
             run.dead().removeFrom(rows);
-            new ActionWriter(view.definition()).planAdds(run.run(), rows, true, plan);
+            new ActionWriter(view.definition(), StatsColumns.ALL, view.imported())
+                    .planAdds(run.run(), rows, true, plan);
         }
         return plan;
     }

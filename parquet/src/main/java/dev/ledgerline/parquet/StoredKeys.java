@@ -6,15 +6,16 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.fill.KeyReader;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.core.store.Store;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads the keys of a table's files where they are stored. */
 public final class StoredKeys implements KeyReader {
     private final TableDefinition table;
     private final String location;
+    private final ImportedFiles imported;
     private final Resources resources;
     private final Map<String, Store> folders = new ConcurrentHashMap<>();
 
@@ -22,6 +23,7 @@ public final class StoredKeys implements KeyReader {
     public StoredKeys(TableDefinition table, String location, Resources resources) {
         this.table = table;
         this.location = location;
+        this.imported = ImportedFiles.of(table, location);
         this.resources = resources;
     }
 
@@ -29,7 +31,7 @@ public final class StoredKeys implements KeyReader {
     @Override
     public OpenFile open(FileRef file) {
         Store folder = folders.computeIfAbsent(
-                file.isExternal() ? Objects.requireNonNull(table.root()) : location,
+                file.isExternal() ? imported.rootOf(file.path()) : location,
                 place -> Stores.scheduled(Stores.open(place), resources));
         String name = folder.location() + "/" + file.path();
         FileBytes.Ranges ranges = (position, into, at, length) -> {

@@ -10,12 +10,14 @@ import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -239,7 +241,7 @@ public final class ActionParser {
     }
 
     private void parseRoot(JsonParser json) throws IOException {
-        if (!json.getText().equals(schema.root)) {
+        if (!json.getText().equals(schema.root) && !Objects.equals(SpareRoot.original(json.getText()), schema.root)) {
             throw badRequest("\"root\" is " + Tokens.describe(json) + ", but the table "
                     + (schema.root == null ? "has no root." : "has the root '" + schema.root + "'.")
                     + " Leave it out for a file in the table's own folder.");

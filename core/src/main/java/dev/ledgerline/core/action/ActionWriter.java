@@ -12,6 +12,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StatisticsReader;
 import dev.ledgerline.core.run.StoredVectors;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -29,12 +30,14 @@ public final class ActionWriter {
     private static final ShortLiteral PARTITION_VALUES = ShortLiteral.of(",\"partitionValues\":");
     private static final byte[] NO_PARTITION_VALUES = literal("{}");
     private static final byte[] NO_DATA_CHANGE = literal(",\"dataChange\":false");
+    private static final byte[] ROOT = literal(",\"root\":");
     private static final byte[] VECTOR = literal(",\"deletionVector\":");
     private static final byte[] STATS = literal(",\"stats\":");
     private static final ShortLiteral END = ShortLiteral.of("}}\n");
 
     private final ActionSchema schema;
     private final byte[] root;
+    private final ImportedFiles imported;
     private final StatsColumns chosen;
     private @Nullable StatisticsReader statistics;
     private @Nullable StatsWriter statsWriter;
@@ -47,6 +50,12 @@ public final class ActionWriter {
     }
 
     public ActionWriter(TableDefinition table, StatsColumns chosen) {
+        this(table, chosen, ImportedFiles.asCommitted(table));
+    }
+
+    /** For lines by which files are opened. */
+    public ActionWriter(TableDefinition table, StatsColumns chosen, ImportedFiles imported) {
+        this.imported = imported;
         this.chosen = chosen;
         schema = ActionSchema.of(table);
         root = literal(schema.root == null ? "" : ",\"root\":" + new JsonBuffer(64).string(schema.root));
@@ -147,7 +156,12 @@ public final class ActionWriter {
             } else {
                 out.raw(ADD).escaped(paths, offsets[i], offsets[i + 1] - offsets[i]);
             }
-            fileFields(files.size(i), files.modificationTime(i), files.flags(i) | extraFlags, out);
+            int flags = files.flags(i) | extraFlags;
+            boolean isSpared = files.isSpared(i, imported);
+            fileFields(files.size(i), files.modificationTime(i), isSpared ? flags & ~RowBatch.EXTERNAL : flags, out);
+            if (isSpared) {
+                out.raw(ROOT).string(imported.spareRoot());
+            }
             partitionValues(files.partitionValues(), files.partitionId(i), out);
             byte[] vector = vector(files, i);
             if (vector != null) {

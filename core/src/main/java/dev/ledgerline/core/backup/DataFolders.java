@@ -11,6 +11,7 @@ import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.io.IOException;
@@ -32,13 +33,20 @@ final class DataFolders {
 
     private final Store own;
     private final @Nullable Store root;
+    private final ImportedFiles imported;
+    private final Copier copier;
 
     DataFolders(Store own, TableDefinition definition, Copier copier) {
         this.own = own;
+        this.copier = copier;
+        this.imported = ImportedFiles.of(definition, own.location());
         this.root = definition.root() == null ? null : copier.open(definition.root());
     }
 
     StoredFile fileOf(FileWalk.File file) {
+        if (file.imported() && imported.isSpared(file.path())) {
+            return new StoredFile(copier.open(imported.spareRoot()), file.path(), file.size());
+        }
         return new StoredFile(file.imported() && root != null ? root : own, file.path(), file.size());
     }
 

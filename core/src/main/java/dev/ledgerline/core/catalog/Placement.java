@@ -43,6 +43,11 @@ public record Placement(@Tag("l") String location, @Tag("i") String incarnation)
         return new Placement(name, "");
     }
 
+    /** The location of a table's folder, from that of its log's. */
+    public static String folderOfLog(String log) {
+        return log.substring(0, Math.max(0, (log + "/").lastIndexOf("/" + METADATA + "/")));
+    }
+
     /** Whether its log began in format 1 or 2. */
     public boolean isInPlace() {
         return incarnation.isEmpty();

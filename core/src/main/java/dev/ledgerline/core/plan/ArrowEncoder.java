@@ -7,6 +7,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,13 @@ final class ArrowEncoder implements PlanFormat.Encoder {
     private final ArrowText roots = new ArrowText();
     private final ArrowPartitions partitions;
     private final byte @Nullable [] root;
+    private final ImportedFiles imported;
     private final @Nullable ArrowStats stats;
     private ByteBuffer sizes = ArrowFrames.allocate(0);
     private ByteBuffer modificationTimes = ArrowFrames.allocate(0);
 
-    ArrowEncoder(TableDefinition table, StatsColumns chosen) {
+    ArrowEncoder(TableDefinition table, StatsColumns chosen, ImportedFiles imported) {
+        this.imported = imported;
         this.partitions = new ArrowPartitions(
                 table.partitionColumns().stream().map(Field::name).toList());
         this.root = table.root() == null ? null : table.root().getBytes(UTF_8);
@@ -59,7 +62,9 @@ final class ArrowEncoder implements PlanFormat.Encoder {
             sizes.putLong(files.size(i));
             modificationTimes.putLong(files.modificationTime(i));
             partitions.add(files.partitionValues(), files.partitionId(i));
-            if (root != null) {
+            if (files.isSpared(i, imported)) {
+                roots.add(imported.spareRoot().getBytes(UTF_8));
+            } else if (root != null) {
                 roots.add((files.flags(i) & RowBatch.EXTERNAL) == 0 ? null : root);
             }
         }

@@ -4,6 +4,7 @@ import com.google.flatbuffers.FlatBufferBuilder;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.DictionaryEncoding;
@@ -15,7 +16,8 @@ import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 
 /** A plan as an Arrow stream. The schema's metadata has the version. */
-record ArrowFormat(TableDefinition table, long version, StatsColumns stats, boolean isCompact) implements PlanFormat {
+record ArrowFormat(TableDefinition table, long version, StatsColumns stats, ImportedFiles imported, boolean isCompact)
+        implements PlanFormat {
     @Override
     public ByteBuffer header() {
         FlatBufferBuilder flat = new FlatBufferBuilder();
@@ -94,7 +96,7 @@ record ArrowFormat(TableDefinition table, long version, StatsColumns stats, bool
 
     @Override
     public Encoder newEncoder() {
-        return isCompact ? new CompactArrowEncoder(table, stats) : new ArrowEncoder(table, stats);
+        return isCompact ? new CompactArrowEncoder(table, stats, imported) : new ArrowEncoder(table, stats, imported);
     }
 
     @Override

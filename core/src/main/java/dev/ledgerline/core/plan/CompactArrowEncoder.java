@@ -8,6 +8,7 @@ import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,14 @@ final class CompactArrowEncoder implements PlanFormat.Encoder {
     private final ArrowText texts = new ArrowText();
     private final ArrowText rests = new ArrowText();
     private final byte[] root;
+    private final ImportedFiles imported;
     private final @Nullable ArrowStats stats;
     private ByteBuffer ids = ArrowFrames.allocate(0);
     private ByteBuffer sizes = ArrowFrames.allocate(0);
     private ByteBuffer timeOffsets = ArrowFrames.allocate(0);
 
-    CompactArrowEncoder(TableDefinition table, StatsColumns chosen) {
+    CompactArrowEncoder(TableDefinition table, StatsColumns chosen, ImportedFiles imported) {
+        this.imported = imported;
         this.root = literal(table.root() == null ? "" : ",\"root\":" + new JsonBuffer(64).string(table.root()));
         this.stats = ArrowStats.ifNeeded(table, chosen);
     }
@@ -36,7 +39,7 @@ final class CompactArrowEncoder implements PlanFormat.Encoder {
     @Override
     public ByteBuffer encode(EntryBatch files) {
         int rows = files.count();
-        writeDictionary(templates.divide(files), files);
+        writeDictionary(templates.divide(files, imported), files);
         rests.start(rows);
         ids = ArrowFrames.reuse(ids, rows * Short.BYTES);
         sizes = ArrowFrames.reuse(sizes, rows * Long.BYTES);
@@ -76,7 +79,9 @@ final class CompactArrowEncoder implements PlanFormat.Encoder {
             } else {
                 out.raw(partitions.data(), partitions.start(partition), partitions.length(partition));
             }
-            if ((files.flags(template.first) & RowBatch.EXTERNAL) != 0) {
+            if (templates.isSpared(template.first)) {
+                out.raw(",\"root\":").string(imported.spareRoot());
+            } else if ((files.flags(template.first) & RowBatch.EXTERNAL) != 0) {
                 out.raw(root);
             }
             out.raw('}');

@@ -5,9 +5,11 @@ import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 
-record JsonLinesFormat(TableDefinition table, long version, StatsColumns stats) implements PlanFormat {
+record JsonLinesFormat(TableDefinition table, long version, StatsColumns stats, ImportedFiles imported)
+        implements PlanFormat {
     /** Growing by steps to a chunk's size would allocate three times as much. */
     private static final int EXPECTED_LINE_BYTES = 200;
 
@@ -23,7 +25,7 @@ record JsonLinesFormat(TableDefinition table, long version, StatsColumns stats) 
 
     @Override
     public Encoder newEncoder(JsonBuffer lines) {
-        ActionWriter writer = new ActionWriter(table, stats);
+        ActionWriter writer = new ActionWriter(table, stats, imported);
 
         return files -> {
             lines.clear();

@@ -2,7 +2,9 @@ package dev.ledgerline.core.plan;
 
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +18,17 @@ import org.jspecify.annotations.Nullable;
 final class PathTemplates {
     private PathTemplate[] byEntry = {};
     private final Map<Key, PathTemplate> known = new HashMap<>();
+    private final BitSet spared = new BitSet();
 
-    private record Key(int partition, int flags, long timeBase, long shape) {
-        static Key of(EntryBatch files, int entry, long shape) {
-            return new Key(
-                    files.partitionId(entry),
-                    files.flags(entry) & RowBatch.EXTERNAL,
-                    PathTemplates.timeBase(files, entry),
-                    shape);
-        }
+    private record Key(int partition, int flags, boolean isSpared, long timeBase, long shape) {}
+
+    private Key keyOf(EntryBatch files, int entry, long shape) {
+        return new Key(
+                files.partitionId(entry),
+                files.flags(entry) & RowBatch.EXTERNAL,
+                isSpared(entry),
+                timeBase(files, entry),
+                shape);
     }
 
     static long timeBase(EntryBatch files, int entry) {
@@ -32,14 +36,15 @@ final class PathTemplates {
     }
 
     /** Returns the templates in the order of their ids. */
-    List<PathTemplate> divide(EntryBatch files) {
+    List<PathTemplate> divide(EntryBatch files, ImportedFiles imported) {
         if (byEntry.length < files.count()) {
             byEntry = new PathTemplate[files.count() + files.count() / 8];
         }
         int[] offsets = files.pathOffsets();
         for (int i = 0; i < files.count(); i++) {
+            spared.set(i, files.isSpared(i, imported));
             if (i == 0 || !isAlike(files, i, i - 1) || !tryAdd(byEntry[i - 1], files, i)) {
-                Key key = Key.of(
+                Key key = keyOf(
                         files, i, PathTemplate.Digits.hash(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]));
                 if (!tryAdd(known.get(key), files, i)) {
                     byEntry[i] = new PathTemplate.Digits(files, i);
@@ -50,9 +55,9 @@ final class PathTemplates {
         known.clear();
         List<PathTemplate> used = new ArrayList<>();
         for (int i = 0; i < files.count(); i++) {
-            if (byEntry[i].members == 1 && !tryAdd(known.get(Key.of(files, i, 0)), files, i)) {
+            if (byEntry[i].members == 1 && !tryAdd(known.get(keyOf(files, i, 0)), files, i)) {
                 byEntry[i] = new PathTemplate.Ends(files, i);
-                known.put(Key.of(files, i, 0), byEntry[i]);
+                known.put(keyOf(files, i, 0), byEntry[i]);
             }
             if (byEntry[i].id < 0) {
                 byEntry[i].id = used.size();
@@ -67,9 +72,14 @@ final class PathTemplates {
         return byEntry[entry];
     }
 
-    private static boolean isAlike(EntryBatch files, int one, int other) {
+    boolean isSpared(int entry) {
+        return spared.get(entry);
+    }
+
+    private boolean isAlike(EntryBatch files, int one, int other) {
         return files.partitionId(one) == files.partitionId(other)
                 && files.flags(one) == files.flags(other)
+                && isSpared(one) == isSpared(other)
                 && timeBase(files, one) == timeBase(files, other);
     }
 

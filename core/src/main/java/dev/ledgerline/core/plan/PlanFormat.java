@@ -5,6 +5,7 @@ import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.run.EntryBatch;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 
 /**
@@ -12,26 +13,26 @@ import java.nio.ByteBuffer;
  */
 public interface PlanFormat {
     /** One {@code add} line a file, then the {@code end} line. */
-    static PlanFormat jsonLines(TableDefinition table, long version, StatsColumns stats) {
-        return new JsonLinesFormat(table, version, stats);
+    static PlanFormat jsonLines(TableDefinition table, long version, StatsColumns stats, ImportedFiles imported) {
+        return new JsonLinesFormat(table, version, stats, imported);
     }
 
     static PlanFormat jsonLines(TableDefinition table, long version, boolean withStats) {
-        return jsonLines(table, version, StatsColumns.of(withStats));
+        return jsonLines(table, version, StatsColumns.of(withStats), ImportedFiles.asCommitted(table));
     }
 
     /** An Arrow IPC stream whose columns are the fields of an {@code add}. */
-    static PlanFormat arrow(TableDefinition table, long version, StatsColumns stats) {
-        return new ArrowFormat(table, version, stats, false);
+    static PlanFormat arrow(TableDefinition table, long version, StatsColumns stats, ImportedFiles imported) {
+        return new ArrowFormat(table, version, stats, imported, false);
     }
 
     static PlanFormat arrow(TableDefinition table, long version, boolean withStats) {
-        return arrow(table, version, StatsColumns.of(withStats));
+        return arrow(table, version, StatsColumns.of(withStats), ImportedFiles.asCommitted(table));
     }
 
     /** An Arrow IPC stream that gives what files have in common once a batch: see {@link PathTemplates}. */
-    static PlanFormat compactArrow(TableDefinition table, long version, StatsColumns stats) {
-        return new ArrowFormat(table, version, stats, true);
+    static PlanFormat compactArrow(TableDefinition table, long version, StatsColumns stats, ImportedFiles imported) {
+        return new ArrowFormat(table, version, stats, imported, true);
     }
 
     ByteBuffer header();

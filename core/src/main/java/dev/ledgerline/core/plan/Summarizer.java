@@ -16,6 +16,7 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.run.WidenedDecimals;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -43,13 +44,14 @@ public final class Summarizer {
     /** Adds up the files that {@code plan} hands to its visitor, from any threads. */
     public static Summary summarize(
             TableDefinition table,
+            ImportedFiles imported,
             long version,
             SummaryRequest request,
             MemoryBudget budget,
             Consumer<Consumer<Selection>> plan) {
         long roomBytes = Math.min(MOST_BYTES, budget.shareBytes(MemoryBudget.Use.PLAN) / 8);
         try (Reservation memory = budget.reserve(MemoryBudget.Use.PLAN, "adding up a plan", roomBytes)) {
-            Totals totals = new Totals(table.root(), request.byPartition(), memory.bytes());
+            Totals totals = new Totals(imported, request.byPartition(), memory.bytes());
             plan.accept(new Summarizer(table, request, totals)::add);
             return totals.finish(version);
         }

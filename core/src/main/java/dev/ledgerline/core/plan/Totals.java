@@ -10,6 +10,7 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +30,7 @@ final class Totals {
     /** A text is held as it is, parsed, and in the reply. */
     private static final int BYTES_PER_CHARACTER = 6;
 
-    private final @Nullable String root;
+    private final ImportedFiles imported;
     private final boolean byPartition;
     private final StoredVectors vectors = new StoredVectors();
     private final Map<String, Long> rowsByPartition = new HashMap<>();
@@ -44,8 +45,8 @@ final class Totals {
 
     private record Outermost(Vector bound, ListedFile file, String partition, long rows) {}
 
-    Totals(@Nullable String root, boolean byPartition, long roomBytes) {
-        this.root = root;
+    Totals(ImportedFiles imported, boolean byPartition, long roomBytes) {
+        this.imported = imported;
         this.byPartition = byPartition;
         this.roomBytes = roomBytes;
     }
@@ -139,7 +140,7 @@ final class Totals {
                 entry.size(),
                 entry.modificationTime(),
                 valuesIn(textOf(entry.partitionDictionary(), entry.partitionId())),
-                (entry.flags() & RowBatch.EXTERNAL) == 0 ? null : root,
+                (entry.flags() & RowBatch.EXTERNAL) == 0 ? null : imported.rootOf(entry.path()),
                 vectors.read(run, entry.row(), entry.flags()));
     }
 

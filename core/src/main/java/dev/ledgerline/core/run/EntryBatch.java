@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import dev.ledgerline.core.store.ImportedFiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -141,6 +142,12 @@ public final class EntryBatch {
             }
             endStretch(stretch.run);
         }
+    }
+
+    /** Whether it is an imported file of which only the spare is left. */
+    public boolean isSpared(int entry, ImportedFiles imported) {
+        return (flags(entry) & RowBatch.EXTERNAL) != 0
+                && imported.isSpared(pathBytes(), pathOffsets()[entry], pathOffsets()[entry + 1]);
     }
 
     public boolean hasVectors() {

@@ -1,29 +1,43 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.time.Instant;
 import java.util.List;
 
 /**
  * The live files of one version. It holds nothing that needs closing, and stays readable while the version is retained.
  */
-public record View(String tableId, long version, Instant time, TableDefinition definition, List<MaskedRun> files) {
+public record View(
+        String tableId,
+        long version,
+        Instant time,
+        TableDefinition definition,
+        List<MaskedRun> files,
+        ImportedFiles imported) {
     static View of(TableState state, Storage storage) {
-        return of(state, storage.open(state.files().forPlans()));
+        return of(state, storage, storage.open(state.files().forPlans()));
     }
 
     /** Only the files whose paths are in some runs of actions. */
     static View ofPaths(TableState state, Storage storage, List<RunRef> actions) {
-        return of(state, state.files().openOnly(PathSet.of(storage, actions).liveRowsIn(state.files()), storage));
+        return of(
+                state,
+                storage,
+                state.files().openOnly(PathSet.of(storage, actions).liveRowsIn(state.files()), storage));
     }
 
-    private static View of(TableState state, List<MaskedRun> files) {
-        return new View(
-                state.id(), state.version(), Instant.ofEpochMilli(state.timeMillis()), state.definition(), files);
+    private static View of(TableState state, Storage storage, List<MaskedRun> files) {
+        TableDefinition table = state.definition();
+        ImportedFiles imported = table.root() == null
+                ? ImportedFiles.asCommitted(table)
+                : ImportedFiles.of(table, Placement.folderOfLog(storage.store().location()));
+        return new View(state.id(), state.version(), Instant.ofEpochMilli(state.timeMillis()), table, files, imported);
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.vacuum;
 
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.run.KeyMerge;
@@ -8,6 +9,8 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.ImportedFiles;
+import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the files that were removed from others that have their names: one that was stored after the removal may be some
@@ -35,14 +39,16 @@ final class ClaimedFiles {
 
     private final Storage storage;
     private final Store dataFiles;
-    private final boolean hasRoot;
+    private final @Nullable String root;
+    private final ImportedFiles imported;
     private final long latestMillis;
 
     /** @param records those of the removals; none if they are no longer known */
     ClaimedFiles(TableLog table, Store dataFiles, TableState state, List<DatedRun> records) {
         this.storage = table.storage();
         this.dataFiles = dataFiles;
-        this.hasRoot = state.definition().root() != null;
+        this.root = state.definition().root();
+        this.imported = ImportedFiles.of(state.definition(), dataFiles.location());
         long removedMillis =
                 records.stream().mapToLong(DatedRun::newestMillis).max().orElse(state.timeMillis());
         // A removal reaches the store after its date if its writer stood still, or a copy brings it.
@@ -100,7 +106,18 @@ final class ClaimedFiles {
         return new Batch(rows, findings, stored);
     }
 
+    /** The links that the table keeps to those of a batch that were imported, by their rows. */
+    Map<Integer, Dated> sparesOf(Batch batch) {
+        Map<Integer, Dated> spares = new LinkedHashMap<>();
+        batch.rows().forEach((path, row) -> {
+            if (root != null && Names.isValid(path) && imported.hasSpare(path)) {
+                spares.put(row, Dated.named(SpareRoot.folderFor(root) + "/" + path));
+            }
+        });
+        return spares;
+    }
+
     private Finding absent() {
-        return hasRoot ? Finding.ELSEWHERE : Finding.ABSENT;
+        return root != null ? Finding.ELSEWHERE : Finding.ABSENT;
     }
 }

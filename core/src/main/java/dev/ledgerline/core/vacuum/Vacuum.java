@@ -220,6 +220,7 @@ public final class Vacuum {
                 removed.forEachBatch(dead, batch -> {
                     batch.rowsOf(Finding.DEAD).values().forEach(stored::add);
                     batch.rowsOf(Finding.NEWER).values().forEach(stored::add);
+                    removed.sparesOf(batch).keySet().forEach(stored::add);
                     batch.rowsOf(Finding.ABSENT).values().forEach(absent::add);
                 });
             }
@@ -275,6 +276,12 @@ public final class Vacuum {
                 Map<String, Integer> dead = batch.rowsOf(Finding.DEAD);
                 Set<String> inDoubt = flush(batch.dead());
                 dead.forEach((path, row) -> (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row));
+                if (!dryRun) {
+                    StoredFiles.delete(
+                            table,
+                            dataFiles,
+                            List.copyOf(removed.sparesOf(batch).values()));
+                }
                 // No delete goes out for these, since it could only hit a new file.
                 report(List.copyOf(batch.rowsOf(Finding.ABSENT).keySet()));
                 putOff(List.copyOf(batch.rowsOf(Finding.NEWER).keySet()));

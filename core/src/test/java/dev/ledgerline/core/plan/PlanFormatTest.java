@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -28,6 +32,7 @@ import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -115,7 +120,26 @@ class PlanFormatTest {
     }
 
     private PlanFormat compact(StatsColumns stats) {
-        return PlanFormat.compactArrow(fixture.table, 7, stats);
+        return PlanFormat.compactArrow(fixture.table, 7, stats, ImportedFiles.asCommitted(fixture.table));
+    }
+
+    @ParameterizedTest(name = "compact: {0}")
+    @ValueSource(booleans = {false, true})
+    void onlyAFileThatHasLeftTheRootIsPlannedUnderTheSpareRoot(boolean isCompact, @TempDir Path folder)
+            throws IOException {
+        Path spares = Files.createDirectories(folder.resolve(SpareRoot.folderFor("/imported")));
+        Files.createFile(spares.resolve("f1"));
+        fixture.add(IntStream.range(0, 3).mapToObj(number -> """
+                {"add":{"path":"f%d","size":0,"root":"/imported","partitionValues":{"region":"a","day":"2026-12-02"}}}
+                """.formatted(number)));
+        ImportedFiles imported = ImportedFiles.of(fixture.table, folder.toString());
+        PlanFormat format = isCompact
+                ? PlanFormat.compactArrow(fixture.table, 7, StatsColumns.NONE, imported)
+                : PlanFormat.arrow(fixture.table, 7, StatsColumns.NONE, imported);
+
+        assertThat(readArrow(fixture.chunks("day = '2026-12-02'", format)))
+                .map(add -> add.get("root").asText() + "/" + add.get("path").asText())
+                .containsExactlyInAnyOrder("/imported/f0", spares + "/f1", "/imported/f2");
     }
 
     @Test
@@ -219,8 +243,8 @@ class PlanFormatTest {
             Object value = ((Map<?, ?>) entry).get("value");
             partition.put(((Map<?, ?>) entry).get("key").toString(), value == null ? null : value.toString());
         }
-        assertThat(batch.getVector("root").isNull(row)).isTrue();
-        return add;
+        Object root = batch.getVector("root").getObject(row);
+        return root == null ? add : add.put("root", root.toString());
     }
 
     private static JsonNode asAdd(ArrowStreamReader reader, int row) throws IOException {

@@ -23,7 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.parquet.example.data.Group;
 import org.roaringbitmap.RoaringBitmap;
@@ -112,8 +114,9 @@ public final class DeltaExport {
     }
 
     private ReaderCheck checkFiles() {
-        Store imported =
-                Stores.open(Objects.requireNonNullElse(view.definition().root(), tableFolder));
+        Map<String, Store> roots = new ConcurrentHashMap<>();
+        Function<String, Store> imported =
+                path -> roots.computeIfAbsent(view.imported().rootOf(path), Stores::open);
         ReaderCheck check = new ReaderCheck(
                 view.definition(), Stores.open(tableFolder), imported, target.location(), resources.memory());
         view.files().forEach(run -> loose.put(run.run().ref().id(), new RoaringBitmap()));
@@ -194,7 +197,7 @@ public final class DeltaExport {
     }
 
     private String uriOf(String path, boolean external) {
-        return LogPaths.uriOf(target.location(), (external ? view.definition().root() : tableFolder) + "/" + path);
+        return LogPaths.uriOf(target.location(), (external ? view.imported().rootOf(path) : tableFolder) + "/" + path);
     }
 
     private void publish(String name, List<Map<String, Object>> lines) {

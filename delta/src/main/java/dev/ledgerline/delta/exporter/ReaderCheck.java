@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,9 @@ final class ReaderCheck {
     private final List<Leaf> requiredLeaves;
     private final Set<String> columnsWithNulls = ConcurrentHashMap.newKeySet();
     private final Store ownFolder;
-    private final Store importedFolder;
+    /** By a file's path. */
+    private final Function<String, Store> importedFolder;
+
     private final String target;
     private final Hazards hazards;
     private final Int96Pages int96;
@@ -57,7 +60,12 @@ final class ReaderCheck {
     private final Caveats caveats;
     private volatile boolean hasVectors;
 
-    ReaderCheck(TableDefinition table, Store ownFolder, Store importedFolder, String target, MemoryBudget memory) {
+    ReaderCheck(
+            TableDefinition table,
+            Store ownFolder,
+            Function<String, Store> importedFolder,
+            String target,
+            MemoryBudget memory) {
         int96 = new Int96Pages(memory, Use.MAINTENANCE);
         answered = FooterBounds.answeredLeaves(table);
         this.table = table;
@@ -246,7 +254,9 @@ final class ReaderCheck {
     }
 
     private Store folderOf(RowBatch files, int row) {
-        return (files.flags().get(row) & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder;
+        return (files.flags().get(row) & RowBatch.EXTERNAL) == 0
+                ? ownFolder
+                : importedFolder.apply(files.paths().text(row));
     }
 
     boolean hasVectors() {

@@ -22,25 +22,32 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
-/** The two cases in which an import opens data files. Thread-safe. */
+/** What an import does with data files. Thread-safe. */
 final class DataFiles {
     private final Store source;
     private final Store target;
+    private final Spares spares;
     private final long rowGroupBytes;
     private final Map<Integer, String> namesById = new HashMap<>();
     private final List<Field> columns;
 
     /** @param mappedById whether Delta's readers find the source's columns by id, where Ledgerline's go by name */
-    DataFiles(Store source, Store target, TableDefinition table, boolean mappedById, long rowGroupBytes) {
+    DataFiles(
+            Store source, Store target, Spares spares, TableDefinition table, boolean mappedById, long rowGroupBytes) {
         this.source = source;
         this.columns = table.schema();
         this.target = target;
+        this.spares = spares;
         this.rowGroupBytes = rowGroupBytes;
         for (Field field : Fields.all(table.schema())) {
             if (mappedById && field.mappingId() > 0) {
                 namesById.put(field.mappingId(), field.physicalName());
             }
         }
+    }
+
+    Spares spares() {
+        return spares;
     }
 
     /** Refuses a file in which going by name would read other columns than going by id. */

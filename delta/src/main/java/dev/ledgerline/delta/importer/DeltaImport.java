@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,21 @@ public final class DeltaImport {
     /** The Delta table's, with the columns in the order of the table that is brought up to date. */
     private TableDefinition definition;
 
-    /** The table afterwards, how many adds and removes this run committed, and the rules for writers that it lacks. */
+    private @Nullable Spares spares;
+
+    /**
+     * The table afterwards, how many adds and removes this run committed, and the rules for writers that it lacks.
+     *
+     * @param outlastsVacuum whether the table has a link of its own to each imported file
+     */
     public record Result(
-            long version, long deltaVersion, long liveFiles, long adds, long removes, List<String> unenforcedRules) {}
+            long version,
+            long deltaVersion,
+            long liveFiles,
+            long adds,
+            long removes,
+            List<String> unenforcedRules,
+            boolean outlastsVacuum) {}
 
     private DeltaImport(Store source, @Nullable ZoneId writerZone, Resources resources, LongConsumer progress) {
         this.source = source;
@@ -119,6 +132,9 @@ public final class DeltaImport {
             // An empty table left behind would pass for the imported one.
             try {
                 created.drop(null, 0L);
+                if (spares != null) {
+                    spares.discard();
+                }
             } catch (LedgerlineException kept) {
                 failure.addSuppressed(kept);
             }
@@ -129,6 +145,7 @@ public final class DeltaImport {
     private Result update(Table table) {
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
+        spares = new Spares(source, table.folder(), table.read(At.newest()).files());
         definition = inOrderOf(before.schema());
         if (!isFollowing(table)) {
             return followCompactions(table, before, imported);
@@ -137,7 +154,14 @@ public final class DeltaImport {
         boolean goesOn =
                 imported >= 0 && LogMark.holds(source, lastCommit(table).author());
         if (goesOn && imported == log.newestVersion()) {
-            return new Result(before.version(), imported, before.liveFiles(), 0, 0, header.rulesForWriters(definition));
+            return new Result(
+                    before.version(),
+                    imported,
+                    before.liveFiles(),
+                    0,
+                    0,
+                    header.rulesForWriters(definition),
+                    spares().areComplete());
         }
         Change change =
                 imported < 0 ? sortFirst(table) : sortDifference(goesOn ? log.commitsAfter(imported) : null, table);
@@ -219,7 +243,12 @@ public final class DeltaImport {
                 after.liveFiles(),
                 change.addCount(),
                 change.removeCount(),
-                header.rulesForWriters(definition));
+                header.rulesForWriters(definition),
+                spares().areComplete());
+    }
+
+    private Spares spares() {
+        return Objects.requireNonNull(spares);
     }
 
     private Change sortFirst(Table table) {
@@ -260,7 +289,7 @@ public final class DeltaImport {
 
     private LogSort sortInto(ChangeBuilder builder, Store folder) {
         DataFiles dataFiles = new DataFiles(
-                source, folder, definition, header.mapsColumnsById(), new Workers(resources).bytesEach() / 2);
+                source, folder, spares(), definition, header.mapsColumnsById(), new Workers(resources).bytesEach() / 2);
         return new LogSort(definition, dataFiles, times, builder, resources, progress);
     }
 

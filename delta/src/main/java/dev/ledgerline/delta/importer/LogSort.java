@@ -52,6 +52,7 @@ final class LogSort {
             }
             actions.flush();
         });
+        dataFiles.spares().makeDurable();
         return builder.finish();
     }
 

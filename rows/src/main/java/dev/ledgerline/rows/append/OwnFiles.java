@@ -3,6 +3,7 @@ package dev.ledgerline.rows.append;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.Split;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.ColumnHistory;
@@ -43,7 +44,13 @@ final class OwnFiles {
 
     /** The live file that lies at this path or URL. */
     Optional<DataFile> entryOf(Path file) {
-        return entryUnder(null, file).or(() -> info.root() == null ? Optional.empty() : entryUnder(info.root(), file));
+        return entryUnder(null, file).or(() -> roots().flatMap(root -> entryUnder(root, file).stream())
+                .findFirst());
+    }
+
+    private Stream<String> roots() {
+        return Stream.ofNullable(info.root())
+                .flatMap(root -> Stream.of(root, info.location() + "/" + SpareRoot.folderFor(root)));
     }
 
     /** Refuses input that seems to be a removed or copied file of the table, if its names would then mislead. */
@@ -66,7 +73,7 @@ final class OwnFiles {
                 continue;
             }
             // An imported file may have a column that was dropped before the table knew it.
-            if ((info.root() != null && !pathsUnder(info.root(), file).isEmpty())
+            if (roots().anyMatch(root -> !pathsUnder(root, file).isEmpty())
                     || (physical.containsAll(names)
                             && !pathsUnder(info.location(), file).isEmpty())) {
                 throw LedgerlineException.badRequest(file + " lies among the table's files but is not one of them now,"

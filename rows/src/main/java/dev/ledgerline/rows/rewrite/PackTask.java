@@ -9,6 +9,7 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.pack.PackJob;
+import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import java.time.Duration;
@@ -50,6 +51,7 @@ public final class PackTask {
         TableFolder folder = TableFolder.forUpkeep(info.location(), resources);
         PackTask task =
                 new PackTask(new Packing(table.withDeletionVectors(), info, input.readVersion(), folder, settings));
+        ImportedFiles imported = ImportedFiles.of(info.definition(), info.location());
         task.pack(input.files().stream()
                 .map(file -> new DataFile(
                         file.path(),
@@ -58,7 +60,7 @@ public final class PackTask {
                         SmallFiles.parse(file.partition()),
                         null,
                         true,
-                        file.external() ? info.root() : null,
+                        file.external() ? imported.rootOf(file.path()) : null,
                         Map.of(),
                         DeletionVector.parse(file.deletionVector())))
                 .toList());

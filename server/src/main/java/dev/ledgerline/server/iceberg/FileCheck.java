@@ -17,6 +17,7 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.runtime.WaitingThreads;
+import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.FileColumn;
@@ -74,7 +75,8 @@ final class FileCheck {
     /** The committed values of each partition column, in the order of the batch. */
     private final List<Vector> batchPartitions;
 
-    private @Nullable Store importedFolder;
+    private @Nullable ImportedFiles imported;
+    private final Map<String, Store> importedFolders = new HashMap<>();
     private volatile @Nullable Judged lastJudged;
 
     private record Judged(StoredFooter footer, ColumnLookup.Gaps gaps) {}
@@ -278,7 +280,7 @@ final class FileCheck {
     }
 
     private Store folderOf(EntryCursor entry) {
-        return (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder();
+        return (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder(entry.path());
     }
 
     private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed) {
@@ -366,9 +368,11 @@ final class FileCheck {
         }
     }
 
-    private Store importedFolder() {
-        if (importedFolder == null) {
-            String root = Objects.requireNonNullElse(table.definition().root(), table.location());
+    private Store importedFolder(String path) {
+        if (imported == null) {
+            imported = ImportedFiles.of(table.definition(), table.location());
+        }
+        return importedFolders.computeIfAbsent(imported.rootOf(path), root -> {
             Store opened = Stores.open(root);
             // Its files would all seem absent, and so pass unchecked.
             if (!opened.isRemote() && !Files.isDirectory(Path.of(root))) {
@@ -376,9 +380,8 @@ final class FileCheck {
                         "The coordinator cannot check the imported files' columns for Iceberg,"
                                 + " since it has no folder " + root + ". Mount that on every coordinator.");
             }
-            importedFolder = opened;
-        }
-        return importedFolder;
+            return opened;
+        });
     }
 
     private CheckedRows knownOf(RunId run) {

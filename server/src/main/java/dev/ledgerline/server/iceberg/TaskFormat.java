@@ -15,6 +15,7 @@ import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -43,6 +44,7 @@ final class TaskFormat implements PlanFormat {
     private final byte[] startWithoutPartition;
     private final byte[] ownFolder;
     private final byte[] importedFolder;
+    private final ImportedFiles imported;
     private final byte[] end;
     private final Reader reader;
     private final CheckedPage checked;
@@ -70,6 +72,7 @@ final class TaskFormat implements PlanFormat {
         this.startWithoutPartition = startOf(TableMetadata.unpartitionedSpecId(newest));
         this.ownFolder = folder(newest.location());
         this.importedFolder = folder(Objects.requireNonNullElse(table.root(), newest.location()));
+        this.imported = ImportedFiles.of(table, newest.location());
         // Without a residual the Java client fails, and with "true" its generic reader would return rows unfiltered.
         this.end = literal(",\"residual-filter\":" + residual + "}");
     }
@@ -136,7 +139,8 @@ final class TaskFormat implements PlanFormat {
             LongVector counts = values.recordCounts();
             int[] offsets = files.pathOffsets();
             fullPath.clear();
-            fullPath.raw((files.flags(entry) & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder)
+            byte[] committed = (files.flags(entry) & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder;
+            fullPath.raw(files.isSpared(entry, imported) ? folder(imported.spareRoot()) : committed)
                     .raw(files.pathBytes(), offsets[entry], offsets[entry + 1] - offsets[entry]);
             // JSON has no number for NaN. Under the spec without fields, a client takes the values from the file.
             boolean fromFile =

@@ -7,6 +7,7 @@ import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.PathRules;
 import dev.ledgerline.core.action.RowSizes;
+import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.memory.Loan;
@@ -16,6 +17,7 @@ import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.Staging;
 import dev.ledgerline.core.run.StoredVectors;
+import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.core.table.CommitView;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Listing;
@@ -155,8 +157,11 @@ final class CommitLines implements Listing.Source {
         release();
         RowSizes sizes = RowSizes.of(definition, true);
         long bytes = Math.min(Columns.bytesFor(sizes, 1), budget.limitBytes(Use.PLAN));
-        columns = new Columns(
-                definition, sizes, new ActionWriter(definition), budget.reserve(Use.PLAN, "reading a commit", bytes));
+        ActionWriter writer = new ActionWriter(
+                definition,
+                StatsColumns.ALL,
+                ImportedFiles.of(definition, table.folder().location()));
+        columns = new Columns(definition, sizes, writer, budget.reserve(Use.PLAN, "reading a commit", bytes));
     }
 
     /** As many of {@code wanted} rows as there is memory for now, and at least one. */

@@ -49,9 +49,11 @@ final class PlanReply {
                 statsColumns == null ? StatsColumns.of(stats) : StatsColumns.named(statsColumns, view.definition());
         PlanFormat format =
                 switch (mediaType) {
-                    case MediaTypes.COMPACT_ARROW -> PlanFormat.compactArrow(view.definition(), view.version(), chosen);
-                    case MediaTypes.ARROW -> PlanFormat.arrow(view.definition(), view.version(), chosen);
-                    default -> PlanFormat.jsonLines(view.definition(), view.version(), chosen);
+                    case MediaTypes.COMPACT_ARROW ->
+                        PlanFormat.compactArrow(view.definition(), view.version(), chosen, view.imported());
+                    case MediaTypes.ARROW ->
+                        PlanFormat.arrow(view.definition(), view.version(), chosen, view.imported());
+                    default -> PlanFormat.jsonLines(view.definition(), view.version(), chosen, view.imported());
                 };
         boolean knowsVectors = ClientFeatures.knowsVectors(exchange);
         if (!knowsVectors && view.definition().writesDeletionVectors()) {

@@ -34,6 +34,7 @@ record SummaryRoutes(Tables tables, Admission lanes) {
                 NarrowedFiles narrowed = table.keySets().narrow(view.files(), where.condition())) {
             return Summarizer.summarize(
                     view.definition(),
+                    view.imported(),
                     view.version(),
                     request,
                     tables.resources().memory(),
