@@ -14,8 +14,11 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.MarkedVersion;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,9 @@ public final class Recoveries {
             throw taken(last.placement(), source);
         }
         Long lastOldVersion = replaces ? lastOldVersion(last, source, request.discard()) : null;
+        if (request.replace() && request.discard() == null) {
+            ifSound(() -> ledger.table(name).describeWithMarks(At.newest())).ifPresent(this::requireNoSink);
+        }
         for (String folder : root.folders("")) {
             String id = folder.substring(Math.max(0, folder.length() - 16));
             if (ID.matcher(id).matches()
@@ -196,13 +202,27 @@ public final class Recoveries {
 
     /** Of the table that has the name, or -1 if there is none or it is damaged. */
     private long soundVersion() {
+        return ifSound(() -> ledger.table(name).describe(At.newest()).version()).orElse(-1L);
+    }
+
+    private static <T> Optional<T> ifSound(Supplier<T> read) {
         try {
-            return ledger.table(name).describe(At.newest()).version();
+            return Optional.of(read.get());
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.CORRUPT) {
                 throw e;
             }
-            return -1;
+            return Optional.empty();
+        }
+    }
+
+    private void requireNoSink(MarkedVersion table) {
+        if (table.takesAppends() && table.sinks().exist()) {
+            throw new LedgerlineException(
+                    ErrorCode.CONFLICT,
+                    ("Kafka Connect writes to %s, and would drop its next batch once that table is replaced. Nothing was written."
+                                    + " Stop the sink and pass --discard %s. Then set its offsets back to the last records that the recovered table has.")
+                            .formatted(name, table.info().id()));
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.StreamMark;
 import dev.ledgerline.core.state.TableState;
@@ -45,6 +47,10 @@ public record StockAppend(
         public Progress(String app, @Nullable Long batch, Map<String, String> summary) {
             this(app, batch, summary, false);
         }
+    }
+
+    public static boolean isAllowedBy(TableInfo table) {
+        return "true".equals(table.properties().get(TableProperties.ICEBERG_APPENDS));
     }
 
     public StockAppend objecting(String reason) {

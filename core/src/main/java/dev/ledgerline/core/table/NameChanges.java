@@ -1,13 +1,16 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Decisions;
 import dev.ledgerline.core.catalog.FolderLogs;
+import dev.ledgerline.core.catalog.FormerNames;
 import dev.ledgerline.core.catalog.OccupiedFolders;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.catalog.Rename;
@@ -115,9 +118,10 @@ final class NameChanges {
             if (earlier != null) {
                 return earlier;
             }
-            Placement placement = holder.isTaken() ? null : place(key.name(), holder.record, definition.root() != null);
-            Supplier<LedgerlineException> conflict = () -> holder.isTaken() ? exists(holder) : key.refusedBefore(0);
-            if (!key.admit("", holder.state, !holder.isTaken(), holder.nextNumber(), conflict) || placement == null) {
+            LedgerlineException obstacle = obstacleTo(id, key.name(), holder);
+            Placement placement = obstacle != null ? null : place(key.name(), holder.record, definition.root() != null);
+            Supplier<LedgerlineException> conflict = () -> obstacle != null ? obstacle : key.refusedBefore(0);
+            if (!key.admit("", holder.state, obstacle == null, holder.nextNumber(), conflict) || placement == null) {
                 return null;
             }
             OpenTable prepared = tables.prepare(Binding.unpublished(key.name(), placement));
@@ -373,7 +377,42 @@ final class NameChanges {
         }
     }
 
-    static LedgerlineException exists(Holder holder) {
+    /** Why the table with this id cannot have the name, or null if it can. */
+    @Nullable
+    LedgerlineException obstacleTo(String id, String name, Holder holder) {
+        if (holder.isTaken()) {
+            return exists(holder);
+        }
+        FormerNames.Found renamed =
+                holder.record == null ? null : FormerNames.follow(catalog, name).orElse(null);
+        if (renamed == null
+                || renamed.name().equals(name)
+                || id.equals(renamed.tableId())
+                || !isFedUnder(name, renamed)) {
+            return null;
+        }
+        return LedgerlineException.conflict(
+                ("The table %1$s was renamed, but Kafka Connect last committed to it as %1$s, and would drop its next batch if another table had that name."
+                                + " Nothing was written. Have the sink commit under the new name. Or stop it once all its records have arrived, and set %2$s=false on the renamed table.")
+                        .formatted(name, TableProperties.ICEBERG_APPENDS),
+                0);
+    }
+
+    private boolean isFedUnder(String formerName, FormerNames.Found table) {
+        try {
+            MarkedVersion newest =
+                    new Table(table.name(), table.tableId(), null, finder, this).describeWithMarks(At.newest());
+            return newest.takesAppends() && newest.sinks().mayUse(formerName);
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.NOT_FOUND) {
+                throw new TableEndedException(table.name());
+            }
+            requireDamage(e);
+            return false;
+        }
+    }
+
+    private static LedgerlineException exists(Holder holder) {
         String name = Objects.requireNonNull(holder.record).name();
         String damage = holder.damage == null ? "" : " " + holder.damage.detail();
         return LedgerlineException.conflict("The table " + name + " exists already." + damage, holder.version());

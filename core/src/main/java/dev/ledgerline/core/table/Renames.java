@@ -58,9 +58,10 @@ record Renames(NameChanges names, Catalog catalog) {
         return names.attempt(key.name(), target -> {
             CatalogRecord made = key.record();
             if (made == null) {
+                LedgerlineException obstacle = names.obstacleTo(state.id(), key.name(), target);
                 Supplier<LedgerlineException> conflict =
-                        () -> target.isTaken() ? NameChanges.exists(target) : key.refusedBefore(state.version());
-                if (!key.admit("", target.state(), !target.isTaken(), target.nextNumber(), conflict)) {
+                        () -> obstacle != null ? obstacle : key.refusedBefore(state.version());
+                if (!key.admit("", target.state(), obstacle == null, target.nextNumber(), conflict)) {
                     return null;
                 }
                 key.carryOver(target.state());

@@ -49,6 +49,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,9 +126,9 @@ public final class Table {
                 (table, head, state) -> new MarkedVersion(
                         infoOf(table, head, state),
                         state.epochs().values().stream()
-                                .map(Entry.Epoch::mark)
-                                .filter(Objects::nonNull)
-                                .toList()));
+                                .filter(epoch -> epoch.mark() != null)
+                                .collect(Collectors.toMap(
+                                        Entry.Epoch::app, epoch -> Objects.requireNonNull(epoch.mark())))));
     }
 
     private static TableInfo infoOf(TableLog table, TableState head, TableState state) {

@@ -134,7 +134,10 @@ class StockAppendTest {
     }
 
     private static List<StreamMark> marks(Cluster.Node at) {
-        return at.table().describeWithMarks(At.newest()).marks();
+        return at.table().describeWithMarks(At.newest()).marksByApp().entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     private static Progress progress(String app, @Nullable Long batch) {

@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.StockAppend;
 import dev.ledgerline.core.commit.StockAppend.Progress;
+import dev.ledgerline.core.table.KafkaSinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request to update a table that only appends to {@code main}.
  *
+ * @param tableName as the writer knows the table
  * @param snapshots at least one, and each is the parent of the next
  */
-record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
+record AppendRequest(String tableName, List<JsonNode> snapshots, Requirements requirements) {
     private static final String FLINK_JOB = "flink.job-id";
     private static final String FLINK_OPERATOR = "flink.operator-id";
     private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
     private static final String SPARK_QUERY = "spark.sql.streaming.queryId";
     private static final String SPARK_EPOCH = "spark.sql.streaming.epochId";
     private static final String KAFKA_OFFSETS = "kafka.connect.offsets.";
-    private static final String KAFKA_APP = "iceberg/kafka/";
 
     /** For a program of the user's own, which can set any properties on a snapshot. */
     private static final String APP = "ledgerline.app";
@@ -34,7 +35,7 @@ record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
 
     private static final Set<String> REF_FIELDS = Set.of("action", "ref-name", "type", "snapshot-id");
 
-    static AppendRequest of(JsonNode request) {
+    static AppendRequest of(String tableName, JsonNode request) {
         List<JsonNode> snapshots = new ArrayList<>();
         boolean isPublished = false;
         for (JsonNode update : request.path("updates")) {
@@ -49,7 +50,7 @@ record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
         if (!isPublished) {
             throw refusal("a snapshot that is only staged");
         }
-        return new AppendRequest(snapshots, Requirements.of(request.path("requirements")));
+        return new AppendRequest(tableName, snapshots, Requirements.of(request.path("requirements")));
     }
 
     private static void requireMoveToLast(JsonNode update, List<JsonNode> snapshots) {
@@ -84,7 +85,7 @@ record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
 
     boolean isFromKafkaConnect() {
         Progress progress = toAppend().progress();
-        return progress != null && progress.app().startsWith(KAFKA_APP);
+        return progress != null && KafkaSinks.isSink(progress.app());
     }
 
     static long idOf(JsonNode snapshot) {
@@ -148,7 +149,7 @@ record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
         return snapshot;
     }
 
-    private static @Nullable Progress progressIn(JsonNode summary) {
+    private @Nullable Progress progressIn(JsonNode summary) {
         List<Progress> found = new ArrayList<>();
         if (summary.has(FLINK_CHECKPOINT)) {
             String job = summary.path(FLINK_JOB).asText() + "/"
@@ -164,7 +165,10 @@ record AppendRequest(List<JsonNode> snapshots, Requirements requirements) {
         }
         summary.forEachEntry((name, value) -> {
             if (name.startsWith(KAFKA_OFFSETS)) {
-                found.add(new Progress(KAFKA_APP + name.substring(KAFKA_OFFSETS.length()), null, only(summary, name)));
+                found.add(new Progress(
+                        KafkaSinks.appOf(name.substring(KAFKA_OFFSETS.length()), tableName),
+                        null,
+                        only(summary, name)));
             }
         });
         if (found.size() > 1) {

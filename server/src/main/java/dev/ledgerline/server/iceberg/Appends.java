@@ -13,6 +13,7 @@ import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.commit.StockAppend;
 import dev.ledgerline.core.disk.ForeignFiles;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -35,10 +36,6 @@ import org.jspecify.annotations.Nullable;
 record Appends(Resources resources, WaitingThreads readers) {
     private static final int FILES_AT_ONCE = 64;
 
-    static boolean areAllowed(TableInfo table) {
-        return "true".equals(table.properties().get(TableProperties.ICEBERG_APPENDS));
-    }
-
     /** Returns a version that holds the request's rows. */
     long commit(Table table, AppendRequest request, Sender sender, boolean isPyIceberg) {
         TableInfo info = table.describe(At.newest());
@@ -50,7 +47,7 @@ record Appends(Resources resources, WaitingThreads readers) {
     }
 
     private Change read(Table table, TableInfo info, AppendRequest request, boolean isPyIceberg) {
-        if (!areAllowed(info)) {
+        if (!StockAppend.isAllowedBy(info)) {
             throw new LedgerlineException(
                     ErrorCode.FORBIDDEN,
                     "To Iceberg's writers this table is read-only. Allow their appends with 'ledgerline alter %s --property %s=true'."

@@ -5,6 +5,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.StreamMark;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.WaitingThreads;
@@ -178,7 +179,7 @@ public final class IcebergCatalog {
                 confirm(exchange, name.open(ledger, exchange), move);
                 return;
             }
-            AppendRequest request = AppendRequest.of(body);
+            AppendRequest request = AppendRequest.of(name.table(), body);
             if (request.isFromKafkaConnect()) {
                 name.withFormerToo(ledger, exchange, table -> append(exchange, table, request));
             } else {
@@ -214,10 +215,12 @@ public final class IcebergCatalog {
     }
 
     private void send(Exchange exchange, Table table, MarkedVersion version, Audience audience) {
+        List<StreamMark> marks = version.sinks()
+                .marksShownUnder(TableName.parse(exchange.table()).table());
         ListingReply.sendUnframed(
                 exchange,
                 MediaTypes.JSON,
-                reader -> reader.accept(TableMetadata.load(table, version, audience, cache)));
+                reader -> reader.accept(TableMetadata.load(table, version.info(), marks, audience, cache)));
     }
 
     private static void requireOurs(@Nullable String namespace) {

@@ -11,12 +11,12 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.commit.StockAppend;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.log.StreamMark;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.table.MarkedVersion;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.vacuum.StockFolders;
 import dev.ledgerline.server.http.Listing;
@@ -72,16 +72,16 @@ final class TableMetadata {
             @Nullable OwnSnapshot own) {}
 
     /** The reply to "load table". Each version may have a schema of its own, so the schemas come last, one at a time. */
-    static Listing.Source load(Table table, MarkedVersion version, Audience audience, Cache cache) {
-        TableInfo info = version.info();
+    static Listing.Source load(Table table, TableInfo info, List<StreamMark> marks, Audience audience, Cache cache) {
         TableMetadata metadata =
                 new TableMetadata(table, info, SchemaIds.upTo(table, info, cache), audience.isPyIceberg);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
         reply.put("metadata-location", locationOf(info, audience.own));
         reply.putObject("config").put("scan-planning-mode", "server");
-        String stub =
-                audience.mayAppend && Appends.areAllowed(info) ? StubList.provide(info, metadata.specId, cache) : null;
-        reply.set("metadata", metadata.withoutSchemas(audience, version.marks(), stub));
+        String stub = audience.mayAppend && StockAppend.isAllowedBy(info)
+                ? StubList.provide(info, metadata.specId, cache)
+                : null;
+        reply.set("metadata", metadata.withoutSchemas(audience, marks, stub));
         String whole = reply.toString();
         String opening = whole.substring(0, whole.length() - "}}".length()) + ",\"schemas\":[";
         long heldBytes = (long) BYTES_PER_FIELD * info.definition().leaves().size() + opening.length();

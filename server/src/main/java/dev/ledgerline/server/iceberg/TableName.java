@@ -8,11 +8,13 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.FormerNames;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.MarkedVersion;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.routes.Tables;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -32,16 +34,22 @@ record TableName(String table, At at) {
      */
     void withFormerToo(Ledger ledger, Exchange exchange, Consumer<Table> use) {
         FormerNames.Found tried = null;
+        LedgerlineException absence = null;
         while (true) {
             try {
                 String name = tried == null ? table : tried.name();
                 Tables.admit(ledger, exchange, name);
-                use.accept(ledger.table(name, tried == null ? null : tried.tableId()));
+                Table found = ledger.table(name, tried == null ? null : tried.tableId());
+                if (absence != null && !name.equals(table) && !mayHaveSink(found)) {
+                    throw absence;
+                }
+                use.accept(found);
                 return;
             } catch (LedgerlineException e) {
                 if (e.code() != ErrorCode.NOT_FOUND || !at.isNewest() || Reader.isPyIceberg(exchange)) {
                     throw e;
                 }
+                absence = Objects.requireNonNullElse(absence, e);
                 tried = ledger.follow(table).filter(not(isEqual(tried))).orElseThrow(() -> e);
                 if (!exchange.access().covers(tried.name())) {
                     throw new LedgerlineException(
@@ -50,6 +58,11 @@ record TableName(String table, At at) {
                 }
             }
         }
+    }
+
+    private boolean mayHaveSink(Table renamed) {
+        MarkedVersion newest = renamed.describeWithMarks(At.newest());
+        return newest.takesAppends() || newest.sinks().mayUse(table);
     }
 
     static TableName parse(String name) {

@@ -24,7 +24,9 @@ class AppendRequestTest {
 
     private static StockAppend transaction(String... epochs) {
         return new AppendRequest(
-                        Stream.of(epochs).map(AppendRequestTest::snapshot).toList(), new Requirements(null, Map.of()))
+                        "t",
+                        Stream.of(epochs).map(AppendRequestTest::snapshot).toList(),
+                        new Requirements(null, Map.of()))
                 .toAppend();
     }
 

@@ -9,11 +9,13 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.RecoveryRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.append.AppendOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import jdk.jfr.Recording;
@@ -51,6 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Spark appends with Iceberg's runtime alone. */
 class SparkAppendTest extends StockSpark {
     private static final String ALL_TYPES = "SELECT " + COLUMNS + " FROM range(0, 60, 1, 3)";
+    private static final String KAFKA_OFFSETS = "kafka.connect.offsets.control.group";
     private static final String PLAIN = "SELECT id, int(id % 2) AS part FROM range(4)";
 
     @ParameterizedTest
@@ -185,6 +189,93 @@ class SparkAppendTest extends StockSpark {
         assertThat(client.table("present").describe().version()).isOne();
         client.table("present").drop();
         assertThatThrownBy(() -> load("former")).hasMessageContaining("cannot be found");
+    }
+
+    @Test
+    void aNameStaysWithKafkaConnectUntilThatHasMovedOn() throws Exception {
+        commitAsKafkaConnect(create("sunk", PLAIN, ""), 7);
+        create("waiting", PLAIN, "");
+        client.table("sunk").renameTo("sunk_away");
+        client.table("sunk_away").renameTo("sunk");
+        client.table("sunk").renameTo("sunk_old");
+
+        assertThatThrownBy(() -> create("sunk", PLAIN, "")).hasMessageContaining("Kafka Connect");
+        assertThatThrownBy(() -> client.table("waiting").renameTo("sunk")).hasMessageContaining("Kafka Connect");
+
+        commitAsKafkaConnect("sunk_old", 8);
+        client.table("waiting").renameTo("sunk");
+
+        client.table("sunk_old").renameTo("sunk_older");
+        allowAppends("sunk_older", false);
+        create("sunk_old", PLAIN, "");
+    }
+
+    /** In one round the sink commits under each name in turn, and leaves out what lies below the offsets that it finds. */
+    @Test
+    void kafkaConnectFindsUnderEachNameTheOffsetsThatItCommittedThere() throws Exception {
+        commitAsKafkaConnect(create("early", PLAIN, ""), 7);
+        client.table("early").renameTo("late");
+
+        commitAsKafkaConnect("late", 9);
+        assertThat(offsetsUnder("early")).containsExactly("{\"0\":7}");
+
+        commitAsKafkaConnect("early", 11);
+        assertThat(offsetsUnder("late")).containsExactly("{\"0\":9}");
+    }
+
+    @Test
+    void aTableThatKafkaConnectWritesIsReplacedOnlyByItsId() throws Exception {
+        commitAsKafkaConnect(create("fed", PLAIN, ""), 7);
+        client.table("fed").renameTo("fed_on");
+        TableClient table = client.table("fed_on");
+
+        assertThatThrownBy(() -> table.beginRecovery(new RecoveryRequest("a copy", true)))
+                .hasMessageContaining("Kafka Connect");
+        assertThat(table.beginRecovery(
+                        new RecoveryRequest("a copy", false, table.describe().id())))
+                .isNotNull();
+    }
+
+    @Test
+    void theFormerNameOfATableThatTakesNoAppendsIsNoTable() throws Exception {
+        allowAppends(create("closed", PLAIN, ""), false);
+        client.table("closed").renameTo("closed_old");
+
+        assertThat(spark.catalog().tableExists("closed")).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "rename-lost-a-kafka-connect-batch", failsWith = "whether the former name is a table")
+    void norIsThatOfOneThatTakesThem() throws Exception {
+        client.table(create("opened", PLAIN, "")).renameTo("opened_old");
+
+        assertThat(spark.catalog().tableExists("opened"))
+                .as("whether the former name is a table")
+                .isFalse();
+    }
+
+    @Test
+    @KnownBug(
+            value = "rename-lost-a-kafka-connect-batch",
+            failsWith = "the table that the sink wrote its first batch for")
+    void aNameStaysWithKafkaConnectBeforeItsFirstCommit() throws Exception {
+        UUID written = load(create("unfed", PLAIN, "")).uuid();
+        client.table("unfed").renameTo("unfed_old");
+        Throwable refusal = catchThrowable(() -> create("unfed", PLAIN, ""));
+
+        assertThat(load("unfed").uuid())
+                .as("the table that the sink wrote its first batch for, after the refusal %s", refusal)
+                .isEqualTo(written);
+    }
+
+    private static void commitAsKafkaConnect(String table, int offset) throws Exception {
+        load(table).newAppend().set(KAFKA_OFFSETS, "{\"0\":" + offset + "}").commit();
+    }
+
+    private static List<String> offsetsUnder(String table) throws Exception {
+        return StreamSupport.stream(SnapshotUtil.currentAncestors(load(table)).spliterator(), false)
+                .flatMap(snapshot -> Stream.ofNullable(snapshot.summary().get(KAFKA_OFFSETS)))
+                .toList();
     }
 
     @Test
