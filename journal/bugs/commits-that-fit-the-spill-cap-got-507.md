@@ -8,10 +8,10 @@ Fixed. Listed as stress/08, and as budgets/03 (J43). Breaks L2.
 
 **Cause.** The disk's accounts knew only the sum of all spills.
 
-**Fix.** They know each commit's sort, and the spills of upkeep, such as index builds and compactions. Work that would fit without the others gets `busy`.
+**Fix.** They know which request each spill was opened for, and the spills of upkeep, such as index builds and compactions. Work that would fit without the others gets `busy`.
 
 **Test.** `LocalDiskTest.aSortThatWouldFitAloneIsToldToTryAgain` and `aCommitThatUpkeepCrowdsOutIsToldToTryAgain`.
-`LocalDiskTest.aCommitThatAnotherRequestsScratchFilesCrowdOutIsToldToTryAgain`, an expected failure, shows the refusal beside scratch files without an owner.
+`aCommitThatAnotherRequestsScratchFilesCrowdOutIsToldToTryAgain` now opens its spills for two requests, as a coordinator does; as an expected failure it named none.
+`oneThatItsOwnFilesCrowdOutIsNot` shows the reverse, in which a request with two sorts got `busy` for ever.
 
-**Cost.** A commit that can never fit may get `busy` first, while other work spills. The scratch files of other requests have
-no owner in the accounts, so work that they crowd out still gets `spill_cap_exceeded`.
+**Cost.** A commit that can never fit may get `busy` first, while other work spills.

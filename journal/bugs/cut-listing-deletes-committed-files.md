@@ -8,10 +8,8 @@ Fixed. Listed as rows/09. Breaks B3, O7 and W14.
 
 **Cause.** `GET T/commits/N` had no end line. Over HTTP/1.0, or with `Connection: close`, Jetty sent neither chunks nor a length, so a cut looked like the end. The sweep deleted every announced file that the short list lacked.
 
-**Fix.** The route takes `end=true`, and the Java client asks for that line and insists on it. Without the option the lines are as before: HTTP/1.1 always gets chunks, and HTTP/1.0 a length. An Arrow plan over HTTP/1.0 is written in pieces that never end between two messages, because Arrow's readers accept a stream that stops there. Its end marker is now documented.
+**Fix.** The route takes `end=true`, and the Java client asks for that line and insists on it. Without the option the lines are as before: HTTP/1.1 always gets chunks, and HTTP/1.0 a length. Arrow plans got theirs [later](cut-arrow-plan-looked-whole.md).
 
-**Test.** `ProxyFaultsTest.aListOfACommitThatIsCutBetweenLinesCostsNoFile`, `WholeListingsTest`, `UnalignedPiecesTest`.
+**Test.** `ProxyFaultsTest.aListOfACommitThatIsCutBetweenLinesCostsNoFile`, `WholeListingsTest`.
 
 **Cost.** A long `commits/N` without `end` is produced twice over HTTP/1.0, first to count it. An older coordinator refuses `end`, so newer commands leave their clean-up for later until coordinators are upgraded. Not timed.
-
-**Tried and failed.** A length for Arrow plans would need the whole plan on disk first, since its order is not fixed. A partial write to the socket can still, by chance, stop between two messages; only the end marker rules that out.

@@ -9,7 +9,7 @@ Fixed. Listed as commits/03. Breaks C19.
 **Cause.** Refusals lasted only under a client's key, which a merge's commit never read.
 
 **Fix.** Its refusal lasts under the merge's id, the request's conditions and any key, for good, since a merge can stay open for longer than keys are kept.
-With a key, so does the conflict for a missing result. Without one, a copy of that request is the same bytes as the rightful next try. The Java client sends a key.
+With a key, so does the conflict for a missing result. The case without one is [a bug of its own](early-merge-commit-landed-later.md).
 
 **Test.** `OneOutcomeTest.aMergeNeverLandsByARequestThatGotAConflict`.
 

@@ -1,14 +1,17 @@
-# A small handle serves more than once
+# A small handle served more than once
 
-Open. Shown by `verification/finds/core/06`. Breaks C8.
+Fixed. Shown by `verification/finds/core/06`. Breaks C8.
 
 **Found by** an independent model tester.
 
-**How it shows.** A handle whose runs are inline, sent again with another key, makes another version. The effect is that of sending its lines again, and the log stays sound.
+**How it showed.** A handle whose runs are inline, sent again with another key, made another version, and so brought a removed file back.
 
-**Cause.** `Handles` gives inline runs new names, and `SingleUse` marks only stored ones.
+**Cause.** `Handles` gives inline runs new ids, and `SingleUse` marked only stored ones.
 
-**Not tried yet.** Marking inline runs too would cost each small commit and result of Spark a write to the store and a slot of its own. A receipt under the handle's hash costs neither, but
-covers only commits, and only during `keyRetention`.
+**Fix.** Inline runs are marked under the ids that they had in the handle, and the commit's entry keeps those ids. So the same search finds a second use, by a commit or a task, alone or joined with other runs.
 
-**Test.** `OneOutcomeTest.aSmallHandleServesOnce`, which is expected to fail.
+**Rejected.** A receipt under the handle's hash covers only commits, and only during `keyRetention`.
+
+**Test.** `OneOutcomeTest.aSmallHandleServesOnce` and `aSmallHandleIsUsedUpByATask`.
+
+**Cost.** A small handle now costs what a large one does: a write to the store for each run, and for a commit the first place in a slot. Commits of lines pay nothing. Not timed.

@@ -10,8 +10,10 @@ Fixed. Listed as admin/20 and J35.
 
 **Fix.** An epoch holds the name of the token that set it. A batch that would be skipped for another name's epoch gets `conflict`, which names that token.
 Tokens with one name, or with none, are one writer, so a token can be rotated. `append` asks the coordinator before it calls a batch skipped.
+The first fix took a `write` or `admin` token without a name for no token at all, so its epoch still skipped a named token's batch. The request and the log now tell the two apart.
+An epoch that was set without any token, or by an earlier release, has no owner.
 
-**Test.** `OneOutcomeTest.noBatchIsSkippedForTheEpochOfAnotherToken`.
+**Test.** `OneOutcomeTest.noBatchIsSkippedForTheEpochOfAnotherToken` and `LimitedTokensTest.theEpochOfATokenWithoutANameSkipsNoBatchOfANamedOne`.
 
 **Cost.** A writer whose token has a new name cannot repeat a batch of the old one.
 

@@ -1,13 +1,21 @@
-# A `write` token can have any file in a table's folder deleted
+# A `write` token could have any file in a table's folder deleted
 
-Open, and no fix is possible within the roles. Listed as known bug 13.
+Fixed for all but data files. Listed as admin/21 and J36.
 
-**Found by** the author of the roles, who documented it.
+**Found by** the author of the roles. An independent model tester showed it.
 
-**How it showed.** By reading: commit the path of a file that someone else has put in the table's folder, remove it, and wait for the retention and an administrator's vacuum.
+**How it showed.** A token added the path of the operator's `notes/contract.txt`, and removed it. After the retention, vacuum deleted the file. The same reached the `_delta_log` of an export.
 
-**Cause.** That is also what a writer does with its own files. It stores them with the store's credentials, and commits them by name. The store does not tell a coordinator who wrote an object, so the two cannot be told apart. The same token may remove every live file of the table.
+**Cause.** Vacuum took the log's word that a path was a data file, and so lent its rights in the store to whoever could commit.
 
-**Limits.** Nothing outside the folder, under `_ledgerline/` or behind a symbolic link is deleted, nor anything before the retention has passed. Until then `history` shows both commits, and `vacuum --dry-run` lists the file first. No promise is broken.
+**Fix.** A table records, as the feature `token-paths`, that a token has committed files. From then on vacuum leaves every path under `_delta_log/`, and every file that neither ends in `.parquet` nor begins and ends
+as Parquet does. It judges when it deletes, since a path can be committed before its file exists. Without tokens nothing changes: there every caller may drop the table.
 
-**Test.** `StoreDatesTest.aStrangersFileSurvivesBeingAddedAndRemoved`, expected to fail.
+**What remains.** Any Parquet file in the folder can be committed as the table's data, and a `write` token may remove the table's data. The store names no owner by which to tell such files apart.
+Removals from before this release are judged so only once a token has committed again.
+
+**Rejected.** Comparing the size with the entry's: at the commit, the refusals would let a token search for the size, and removal records do not keep it.
+
+**Test.** `OtherFilesTest`. It replaces `StoreDatesTest.aStrangersFileSurvivesBeingAddedAndRemoved`, which committed without a token.
+
+**Cost.** Up to three requests for each dead file of another name. Such a file stays if it is cut short or cannot be read, and so do its hidden versions in a bucket. Vacuum logs how many it left.

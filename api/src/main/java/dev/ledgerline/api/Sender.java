@@ -5,11 +5,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a coordinator knows of a writer from its token and its request.
  *
- * @param token the token's name, for the history
+ * @param token the token's name, or {@link #UNNAMED}. Null if the writer needed no token
  * @param onlyAppends whether it may do nothing but add paths that are new to the table
  * @param knowsVectors whether it applies deletion vectors to the files that it reads
  */
 public record Sender(@Nullable String token, boolean onlyAppends, boolean knowsVectors) {
+    /** Stands for the name of a token that has none. All such tokens count as one writer. */
+    public static final String UNNAMED = "";
+
     /** As on a coordinator without tokens. */
     public static final Sender UNKNOWN = new Sender(null, false, false);
 

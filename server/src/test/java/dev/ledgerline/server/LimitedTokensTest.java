@@ -26,6 +26,7 @@ class LimitedTokensTest {
     private static final String ADMIN = "Authorization: Bearer the-token-of-an-admin";
     private static final String WRITER = "Authorization: Bearer the-token-of-a-writer";
     private static final String INGEST = "Authorization: Bearer the-token-of-an-ingest";
+    private static final String UNNAMED = "Authorization: Bearer the-token-without-a-name";
 
     @TempDir
     Path folder;
@@ -96,6 +97,27 @@ class LimitedTokensTest {
         try (Served fresh = serve()) {
             assertThat(fresh.get("/v1/tables/events/history", INGEST).json().findValuesAsText("token"))
                     .containsExactly("ops", "ops", "nightly", "ingest");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "write", "admin"})
+    void theEpochOfATokenWithoutANameSkipsNoBatchOfANamedOne(String role) throws IOException {
+        Files.writeString(folder.resolve("tokens"), TOKENS + role + " the-token-without-a-name");
+        try (Served served = serve()) {
+            String table = served.create("events", ADMIN);
+            String commit = "POST " + table + "/commits?app=scanner&epoch=";
+            served.send(commit + 1, adds(0, 1), INGEST).expect(200);
+            served.send(commit + 100, adds(1, 2), UNNAMED).expect(200);
+
+            assertThat(served.send(commit + 2, adds(2, 3), INGEST).problem(409, "conflict"))
+                    .contains("without a name");
+            assertThat(served.send(commit + 100, adds(1, 2), UNNAMED)
+                            .expect(200)
+                            .body())
+                    .contains("\"skipped\":true");
+            assertThat(served.get(table + "/history", INGEST).json().findValuesAsText("token"))
+                    .containsExactly("ingest");
         }
     }
 

@@ -7,6 +7,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A long listing shows whether it is whole, however its connection ends. */
 class WholeListingsTest {
@@ -48,10 +50,15 @@ class WholeListingsTest {
                 .isEqualTo(served.get(COMMIT).body() + "{\"end\":{\"version\":1}}\n");
     }
 
-    @Test
-    void withoutChunksAnArrowPlanEndsWithItsMarker() {
-        Reply reply = overHttp10("/v1/tables/t/files?stats=true", "Accept: application/vnd.apache.arrow.stream\r\n");
+    @ParameterizedTest
+    @ValueSource(strings = {"application/vnd.apache.arrow.stream", "application/vnd.ledgerline.plan+arrow"})
+    void withoutChunksAnArrowPlanHasItsLength(String format) {
+        String plan = "/v1/tables/t/files?stats=true";
+        assertThat(served.get(plan, "Accept: " + format).headers()).containsEntry("transfer-encoding", "chunked");
 
+        Reply reply = overHttp10(plan, "Accept: " + format + "\r\n");
+
+        assertThat(reply.headers()).containsKey("content-length");
         assertThat(reply.body()).endsWith("\uFFFD".repeat(4) + "\0".repeat(4));
     }
 

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkedSlot as of which it was too young for its key to have been forgotten
  * @param stock if one of Iceberg's writers sent it
  * @param sent null without a client's key
+ * @param handedIn the ids that its inline runs had in a client's handle
  */
 public record CommitRequest(
         String tableId,
@@ -44,7 +45,8 @@ public record CommitRequest(
         @Nullable Long checkedSlot,
         @Nullable StockAppend stock,
         @Nullable Sent sent,
-        @Nullable Objection objection) {
+        @Nullable Objection objection,
+        @Nullable List<RunId> handedIn) {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final Pattern FINGERPRINT = Pattern.compile("\\p{Graph}{1,64}");
 
@@ -84,6 +86,7 @@ public record CommitRequest(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -93,7 +96,20 @@ public record CommitRequest(
 
     public static CommitRequest ofMerge(String tableId, Change change, CommitOptions options, RunId merge) {
         return new CommitRequest(
-                tableId, change, options, keyOfMerge(merge), null, null, merge, false, null, null, null, null, null);
+                tableId,
+                change,
+                options,
+                keyOfMerge(merge),
+                null,
+                null,
+                merge,
+                false,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     public static String keyOfMerge(RunId merge) {
@@ -124,7 +140,8 @@ public record CommitRequest(
                 slot,
                 stock,
                 sent,
-                objection);
+                objection,
+                handedIn);
     }
 
     public CommitRequest sentAs(Sent how) {
@@ -143,7 +160,28 @@ public record CommitRequest(
                         checkedSlot,
                         stock,
                         how,
-                        objection);
+                        objection,
+                        handedIn);
+    }
+
+    /** For a change that {@link Handles#accept} has made of {@code handle}. */
+    public CommitRequest fromHandle(Change handle) {
+        List<RunId> inline = handle.inlineIds();
+        return new CommitRequest(
+                tableId,
+                change,
+                options,
+                key,
+                null,
+                null,
+                null,
+                false,
+                null,
+                null,
+                null,
+                sent,
+                null,
+                inline.isEmpty() ? null : inline);
     }
 
     /** The same without its actions. It gets {@code refusal}, unless it is a repeat. */
@@ -151,7 +189,7 @@ public record CommitRequest(
         Change nothing = new Change(List.of(), List.of(), false, change.digest());
         Objection reason = new Objection(refusal.code(), refusal.detail());
         return new CommitRequest(
-                tableId, nothing, options, key, null, null, merge, false, schemaId, null, null, sent, reason);
+                tableId, nothing, options, key, null, null, merge, false, schemaId, null, null, sent, reason, null);
     }
 
     public CommitRequest fromStockWriter(StockAppend append) {
@@ -159,29 +197,31 @@ public record CommitRequest(
                 "name of the stream",
                 append.progress() == null ? null : append.progress().app());
         return new CommitRequest(
-                tableId, change, options, key, null, null, null, false, null, null, append, null, null);
+                tableId, change, options, key, null, null, null, false, null, null, append, null, null, null);
     }
 
     public CommitRequest importing() {
         return new CommitRequest(
-                tableId, change, options, key, alteration, null, null, true, null, null, null, null, null);
+                tableId, change, options, key, alteration, null, null, true, null, null, null, null, null, null);
     }
 
     public CommitRequest readBySchema(int id) {
-        return new CommitRequest(tableId, change, options, key, null, null, null, false, id, null, null, sent, null);
+        return new CommitRequest(
+                tableId, change, options, key, null, null, null, false, id, null, null, sent, null, null);
     }
 
     public CommitRequest altering(TableChange how) {
         Change nothing = new Change(
                 List.of(), List.of(), false, digestOf(new String(Json.toBytes(how), StandardCharsets.UTF_8)));
-        return new CommitRequest(tableId, nothing, options, key, how, null, null, false, null, null, null, null, null);
+        return new CommitRequest(
+                tableId, nothing, options, key, how, null, null, false, null, null, null, null, null, null);
     }
 
     /** The sequencer works the actions out, and a repeat would have others, so the digest is of the version. */
     public CommitRequest restoring(long version) {
         Change actions = new Change(List.of(), List.of(), true, digestOf("restore " + version));
         return new CommitRequest(
-                tableId, actions, options, key, null, version, null, false, null, null, null, null, null);
+                tableId, actions, options, key, null, version, null, false, null, null, null, null, null, null);
     }
 
     /** Whether a coordinator made its runs for this request, so that no other commit can have them. */

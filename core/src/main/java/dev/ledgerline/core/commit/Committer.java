@@ -130,7 +130,7 @@ public final class Committer {
             this.expiry = new Expiry(table.versions(), request.alteration());
             this.tagging = Tagging.of(request.alteration());
             // A merge marked its runs as they were handed in, and commits once.
-            this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY);
+            this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY, request.handedIn());
             this.readCheck = readCheck;
         }
 
@@ -300,7 +300,7 @@ public final class Committer {
                     options.readVersion() != null,
                     altered(draft),
                     request.merge(),
-                    epoch == null ? null : epoch.by(writer()),
+                    epoch == null ? null : epoch.by(options.sender().token()),
                     StockAppend.makeRoomFor(epoch, draft),
                     joined.vectors(),
                     options.mergeKey(),
@@ -309,7 +309,8 @@ public final class Committer {
                             ? null
                             : new Entry.Effect(
                                     revived, joined.marked(), joined.restated(), emptyFiles.countIn(draft.files())),
-                    request.sent());
+                    request.sent(),
+                    request.handedIn());
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
@@ -322,24 +323,19 @@ public final class Committer {
             Entry.Epoch last = draft.epochs().get(epoch.app());
             if (last != null
                     && last.writer() != null
-                    && !last.writer().equals(Objects.toString(options.sender().token(), ""))) {
+                    && !last.writer().equals(Objects.toString(options.sender().token(), Sender.UNNAMED))) {
                 throw conflict(
                         ("The epoch %d of %s was committed with %s, so this batch %d may be no repeat. Give each writer an app"
                                         + " of its own, and a token that takes another's place the same name.")
                                 .formatted(
                                         last.number(),
                                         epoch.app(),
-                                        last.writer().isEmpty()
+                                        last.writer().equals(Sender.UNNAMED)
                                                 ? "a token without a name"
                                                 : "the token " + last.writer(),
                                         epoch.number()),
                         draft);
             }
-        }
-
-        private @Nullable String writer() {
-            Sender sender = options.sender();
-            return sender.token() == null && sender.onlyAppends() ? "" : sender.token();
         }
 
         /** A writer that gives fingerprints repeats only its last batch, so any other old number stands for new rows. */

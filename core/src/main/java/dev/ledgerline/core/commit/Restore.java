@@ -194,6 +194,7 @@ final class Restore implements Proposal {
                 null,
                 request.kind(),
                 new Entry.Effect(revived, 0, 0, 0),
-                request.sent());
+                request.sent(),
+                null);
     }
 }

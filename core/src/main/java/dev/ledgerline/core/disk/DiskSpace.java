@@ -135,7 +135,7 @@ final class DiskSpace {
             long ofOthers = bytesOfOthers(owner);
             if (ofOthers > 0 && extra <= capBytes - (usedBytes() - cacheBytes()) + ofOthers) {
                 throw LedgerlineException.busy(
-                        "Other commits and upkeep hold %s of the spill cap of %s. Nothing was written. Try again, or raise --spill-cap."
+                        "Other commits, reads and upkeep hold %s of the spill cap of %s. Nothing was written. Try again, or raise --spill-cap."
                                 .formatted(Sizes.describe(ofOthers), Sizes.describe(capBytes)));
             }
             throw new LedgerlineException(

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Trace;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -91,12 +93,12 @@ public final class LocalDisk implements AutoCloseable {
 
     /** Does no I/O until something is written. */
     public Spill newSpill() {
-        return new Spill(this, IoClass.current().isBackground() ? DiskSpace.UPKEEP : null);
+        return new Spill(this, IoClass.current().isBackground() ? DiskSpace.UPKEEP : Trace.current());
     }
 
-    /** A request's main spill, such as a commit's sort. What other such spills hold is another request's. */
+    /** A request's main spill, such as a commit's sort. Outside a traced request, each counts as a request of its own. */
     public Spill newSortSpill() {
-        return new Spill(this, new Object());
+        return new Spill(this, Objects.requireNonNullElseGet(Trace.current(), Object::new));
     }
 
     /** An empty cache file, which is spare and ends with the process. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A private, unsynced store on the local disk, for one piece of work. Closing it deletes all that it holds. A write
  * that would cross the spill cap, or finds the disk full, fails with {@code spill_cap_exceeded}, or with {@code busy} if
- * other commits or upkeep hold the room. Thread-safe.
+ * other requests or upkeep hold the room. Thread-safe.
  */
 public final class Spill implements Store, AutoCloseable {
     private final LocalDisk disk;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ledgerline.api.CommitEffect;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Envelope;
@@ -104,6 +105,7 @@ public sealed interface Entry {
      * @param kind null before format 4
      * @param effect null before format 4, or if damage hid it
      * @param sent null before format 4, or without a client's key
+     * @param handedIn the ids that its inline runs had in a client's handle
      */
     @Tag("commit")
     record Commit(
@@ -124,7 +126,8 @@ public sealed interface Entry {
             @Tag("j") @Nullable List<String> mergeKey,
             @Tag("w") @Nullable CommitKind kind,
             @Tag("f") @Nullable Effect effect,
-            @Tag("s") @Nullable Sent sent)
+            @Tag("s") @Nullable Sent sent,
+            @Tag("h") @Nullable List<RunId> handedIn)
             implements Entry {
         /** One with only what format 2 kept. */
         public Commit(
@@ -159,6 +162,7 @@ public sealed interface Entry {
                     null,
                     null,
                     null,
+                    null,
                     null);
         }
 
@@ -186,7 +190,7 @@ public sealed interface Entry {
                     Instant.ofEpochMilli(timeMillis),
                     operation,
                     author,
-                    token,
+                    Sender.UNNAMED.equals(token) ? null : token,
                     change.addCount(),
                     change.removeCount(),
                     changesData(),

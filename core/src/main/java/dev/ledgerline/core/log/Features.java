@@ -24,8 +24,11 @@ public record Features(
     /** For writers: an add among the {@link ForgottenPaths} needs its file. */
     private static final String FORGOTTEN_PATHS = "forgotten-paths";
 
+    /** For writers: a token has named paths, so vacuum must not take the log's word that they are data files. */
+    private static final String TOKEN_PATHS = "token-paths";
+
     /** Those that this release knows. */
-    private static final Set<String> KNOWN = Set.of(DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS);
+    private static final Set<String> KNOWN = Set.of(DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
@@ -37,7 +40,11 @@ public record Features(
     public List<Entry> announcedFor(List<Entry> entries) {
         List<String> forReaders = with(
                 with(readers, KEYS, entries, Features::hasKeys), DeletionVector.FEATURE, entries, Features::hasVectors);
-        List<String> forWriters = with(writers, FORGOTTEN_PATHS, entries, Entry.TombstonesForgotten.class::isInstance);
+        List<String> forWriters = with(
+                with(writers, FORGOTTEN_PATHS, entries, Entry.TombstonesForgotten.class::isInstance),
+                TOKEN_PATHS,
+                entries,
+                Features::namesPathsByToken);
         if (forReaders.equals(readers) && forWriters.equals(writers)) {
             return entries;
         }
@@ -60,6 +67,17 @@ public record Features(
         return entry instanceof Entry.KeysFilled
                 || (entry instanceof Entry.Commit commit
                         && commit.change().adds().stream().anyMatch(RunRef::hasKeys));
+    }
+
+    private static boolean namesPathsByToken(Entry entry) {
+        return entry instanceof Entry.Commit commit
+                && commit.token() != null
+                && commit.change().runs().findAny().isPresent();
+    }
+
+    /** Whether a commit of the table came from somebody who may have no rights in the store. */
+    public boolean hasPathsOfTokens() {
+        return writers.contains(TOKEN_PATHS);
     }
 
     public boolean isWritable() {

@@ -71,11 +71,15 @@ public final class MergeObjects {
                         () -> Envelope.MERGE_PLAN.open(name, bytes, MergePlan.class));
     }
 
-    /** The store decides between racing results: the first counts. */
-    public void writeResult(int task, TaskResult handedIn) {
+    /**
+     * The store decides between racing results: the first counts.
+     *
+     * @param inlineIds those that its inline runs had in a handle
+     */
+    public void writeResult(int task, TaskResult handedIn, List<RunId> inlineIds) {
         Change result = handedIn.change();
         // The runs that were handed in are used up even if the task keeps a copy of them.
-        SingleUse.reserveForTask(storage, result, id, task);
+        SingleUse.reserveForTask(storage, result, inlineIds, id, task);
         Change stored =
                 new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
         try {

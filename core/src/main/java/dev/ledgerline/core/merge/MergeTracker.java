@@ -315,8 +315,7 @@ public final class MergeTracker {
                     ReadCheck.requireSameColumns(state, merge.readVersion());
                     whole = allResults(gathered);
                 } catch (LedgerlineException refusal) {
-                    // Without a key, a commit that came before the last result is the same request as the next try.
-                    if (refusal.code() != ErrorCode.CONFLICT || stated.idempotencyKey() == null) {
+                    if (refusal.code() != ErrorCode.CONFLICT) {
                         throw refusal;
                     }
                     CommitRequest early = CommitRequest.ofMerge(state.id(), Change.EMPTY, stated, merge.id());

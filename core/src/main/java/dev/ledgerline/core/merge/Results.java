@@ -79,6 +79,14 @@ public final class Results {
         }
     }
 
+    /** Throws {@code conflict} if the merge is open and lacks a result. Cleanup takes those of a merge that has ended. */
+    public void requireAll(Entry.MergeOpened merge) {
+        List<Integer> missing = new MergeObjects(storage, merge.id()).missingTasks(merge.tasks());
+        if (!missing.isEmpty() && table.current().merge(merge.id()).isPresent()) {
+            throw unfinished(merge, missing);
+        }
+    }
+
     /**
      * All results as one. Refuses the commit if a task lacks a result, or if two results name one path.
      *
@@ -136,12 +144,16 @@ public final class Results {
                 .boxed()
                 .toList();
         if (!missing.isEmpty()) {
-            throw LedgerlineException.conflict(
-                    missing.size() + " of the merge's " + byTask.length + " tasks have no result yet, such as "
-                            + missing.subList(0, Math.min(10, missing.size())) + ". Nothing was written.",
-                    table.head().peek().version());
+            throw unfinished(merge, missing);
         }
         return Change.concat(Stream.of(byTask).map(Objects::requireNonNull).toList());
+    }
+
+    private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {
+        return LedgerlineException.conflict(
+                missing.size() + " of the merge's " + merge.tasks() + " tasks have no result yet, such as "
+                        + missing.subList(0, Math.min(10, missing.size())) + ". Nothing was written.",
+                table.head().peek().version());
     }
 
     private FoundRows findDistinct(List<RunRef> adds, List<RunRef> records) {

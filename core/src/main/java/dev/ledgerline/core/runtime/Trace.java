@@ -109,6 +109,12 @@ public final class Trace {
         return () -> caller.trace.work(phase, job);
     }
 
+    /** That of the request which the calling thread works for, if any. */
+    public static @Nullable Trace current() {
+        Worker worker = WORKER.get();
+        return worker == null ? null : worker.trace;
+    }
+
     public static Span enter(Phase phase) {
         return leaveProcessorFor(phase);
     }

@@ -12,10 +12,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a stored run from entering the log twice. Cleanup takes a run that compaction has released to be dead for good,
- * so a handle that was committed again would lose its files.
+ * so a handle that was committed again would lose its files. A handle's inline runs get new ids, and are
+ * known by their old ones.
  *
  * <p>The first to offer a run leaves a mark with the table's version. No commit of the run can be earlier, so only the
  * log from there on has to be searched, which the first time is next to nothing. Not thread-safe.
@@ -34,15 +37,16 @@ public final class SingleUse {
     /** Its owner is a task of a merge, or {@link #COMMITS}. */
     public record Mark(@Tag("o") String owner, @Tag("v") long version) {}
 
-    public SingleUse(TableLog table, Change change) {
+    /** @param handedIn the ids that its inline runs had in a handle, if it came as one */
+    public SingleUse(TableLog table, Change change, @Nullable List<RunId> handedIn) {
         this.table = table;
-        this.runs = stored(change);
+        this.runs = usedUp(change, handedIn);
     }
 
     /** Gives the runs of a result to that task for good. */
-    public static void reserveForTask(Storage storage, Change result, RunId merge, int task) {
+    public static void reserveForTask(Storage storage, Change result, List<RunId> handedIn, RunId merge, int task) {
         Mark own = new Mark(merge + "/" + task, 0);
-        if (!markAll(storage, stored(result), own).stream().allMatch(own::equals)) {
+        if (!markAll(storage, usedUp(result, handedIn), own).stream().allMatch(own::equals)) {
             throw used();
         }
     }
@@ -80,7 +84,7 @@ public final class SingleUse {
             return;
         }
         table.versions().forEach(state, checkedVersion, state.version(), commit -> {
-            used |= !Collections.disjoint(stored(commit.change()), runs);
+            used |= !Collections.disjoint(usedUp(commit.change(), commit.handedIn()), runs);
             checkedVersion = commit.version();
         });
     }
@@ -118,7 +122,8 @@ public final class SingleUse {
         return first;
     }
 
-    private static List<RunId> stored(Change change) {
-        return change.runs().filter(run -> !run.isInline()).map(RunRef::id).toList();
+    private static List<RunId> usedUp(Change change, @Nullable List<RunId> handedIn) {
+        Stream<RunId> stored = change.runs().filter(run -> !run.isInline()).map(RunRef::id);
+        return (handedIn == null ? stored : Stream.concat(stored, handedIn.stream())).toList();
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.sort;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
@@ -54,6 +55,10 @@ public record Change(List<RunRef> adds, List<RunRef> removes, boolean dataChange
     /** The bytes of the runs that travel in the log. */
     public long inlineBytes() {
         return runs().filter(RunRef::isInline).mapToLong(RunRef::bytes).sum();
+    }
+
+    public List<RunId> inlineIds() {
+        return runs().filter(RunRef::isInline).map(RunRef::id).toList();
     }
 
     public long addCount() {

@@ -92,7 +92,10 @@ final class Commits {
             return resultOf(byDigest(request).objecting(e));
         }
         // Runs know columns by their keys, which mean the same in every schema.
-        return commit(change, options.schemaVersion() == null ? options.withSchemaVersion(checked.version()) : options);
+        CommitOptions stated = options.schemaVersion() == null ? options.withSchemaVersion(checked.version()) : options;
+        CommitRequest request = CommitRequest.of(checked.id(), change, stated, storage.platform());
+        return send(pinnedState(), byDigest(request).fromHandle(Change.fromBytes(handle)))
+                .finish();
     }
 
     CommitResult commit(Change change, CommitOptions options) {

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -223,7 +224,7 @@ public final class Merges {
 
     /** The same with the version that {@link #newResult} was given. */
     public void putResult(String id, int task, Change result, @Nullable Long schemaVersion) {
-        prepareResult(id, task, head -> {
+        prepareResult(id, task, List::of, head -> {
                     if (schemaVersion == null && !result.adds().isEmpty()) {
                         ActionSchema.of(head.definition()).requirePlainNames();
                     }
@@ -237,10 +238,12 @@ public final class Merges {
      * that {@linkplain #putResult hands them in}, which only waits for the store.
      */
     public Runnable prepareResult(String id, int task, byte[] handle) {
-        return prepareResult(id, task, head -> Handles.accept(storage, head, handle));
+        return prepareResult(
+                id, task, () -> Change.fromBytes(handle).inlineIds(), head -> Handles.accept(storage, head, handle));
     }
 
-    private Runnable prepareResult(String id, int task, Function<TableState, Change> checked) {
+    private Runnable prepareResult(
+            String id, int task, Supplier<List<RunId>> inlineIds, Function<TableState, Change> checked) {
         RunId merge = parse(id);
         Change result = recovery.around(() -> table.ahead(head -> {
                     if (requireKnown(head, merge).merge(merge).isEmpty()) {
@@ -261,7 +264,8 @@ public final class Merges {
         misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
         IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
         TaskResult found = new Results(table).lookUp(result);
-        return () -> new MergeObjects(storage, merge).writeResult(task, found);
+        List<RunId> handedIn = inlineIds.get();
+        return () -> new MergeObjects(storage, merge).writeResult(task, found, handedIn);
     }
 
     /** Commits all results as one version. A repeat gives the same version. */
@@ -279,6 +283,10 @@ public final class Merges {
                         || table.head().leads(state)
                 ? null
                 : new Results(table).gatherForSequencer(open);
+        if (open != null && gathered == null && stated.idempotencyKey() == null) {
+            // The log's refusal would bind the next try too. So none is asked for, and no call is left that could land.
+            new Results(table).requireAll(open);
+        }
         try {
             // An open merge has not been committed, however old the request is.
             return router.begin(new Request.CommitMerge(merge, stated, gathered), AgeCheck.NONE, table.pin())

@@ -18,8 +18,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the files that were removed from others that have their names: one that was stored after the removal may be some
@@ -35,12 +38,14 @@ final class ClaimedFiles {
         ELSEWHERE
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(ClaimedFiles.class);
     private static final int PATHS_AT_ONCE = 8000;
 
     private final Storage storage;
     private final Store dataFiles;
     private final @Nullable String root;
     private final ImportedFiles imported;
+    private final boolean hasPathsOfTokens;
     private final long latestMillis;
 
     /** @param records those of the removals; none if they are no longer known */
@@ -49,6 +54,7 @@ final class ClaimedFiles {
         this.dataFiles = dataFiles;
         this.root = state.definition().root();
         this.imported = ImportedFiles.of(state.definition(), dataFiles.location());
+        this.hasPathsOfTokens = state.features().hasPathsOfTokens();
         long removedMillis =
                 records.stream().mapToLong(DatedRun::newestMillis).max().orElse(state.timeMillis());
         // A removal reaches the store after its date if its writer stood still, or a copy brings it.
@@ -65,7 +71,7 @@ final class ClaimedFiles {
     }
 
     /**
-     * Some paths in order, with their rows. One that lies behind a symbolic link has no finding.
+     * Some paths in order, with their rows. One behind a symbolic link, or among the {@link OtherFiles}, has no finding.
      *
      * @param stored the objects that the findings are about
      */
@@ -103,6 +109,9 @@ final class ClaimedFiles {
         paths.forEach(path -> findings.put(path, absent()));
         stored.forEach(file ->
                 findings.put(file.name(), file.storedMillis().orElse(0) > latestMillis ? Finding.NEWER : Finding.DEAD));
+        if (hasPathsOfTokens) {
+            otherFilesAmong(stored).forEach(findings::remove);
+        }
         return new Batch(rows, findings, stored);
     }
 
@@ -115,6 +124,20 @@ final class ClaimedFiles {
             }
         });
         return spares;
+    }
+
+    private Set<String> otherFilesAmong(List<Dated> stored) {
+        Set<String> others = IoClass.UPKEEP.call(() -> OtherFiles.among(
+                stored.stream().map(Dated::name).toList(),
+                dataFiles,
+                storage.resources().cores()));
+        if (!others.isEmpty()) {
+            LOG.warn(
+                    "Vacuum leaves {} removed files in {}, since they are not Parquet data files.",
+                    others.size(),
+                    dataFiles.location());
+        }
+        return others;
     }
 
     private Finding absent() {

@@ -5,13 +5,12 @@ import static dev.ledgerline.core.store.StoreContract.randomBytes;
 import static dev.ledgerline.core.store.StoreContract.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.store.Upload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,17 +141,37 @@ class LocalDiskTest {
     }
 
     @Test
-    @KnownBug(value = "commits-that-fit-the-spill-cap-got-507", failsWith = "the refusal of a commit that fits alone")
     void aCommitThatAnotherRequestsScratchFilesCrowdOutIsToldToTryAgain() {
-        try (Spill sort = disk.newSortSpill();
-                Spill scratch = disk.newSpill()) {
+        Trace commit = new Trace(() -> 0);
+        try (Spill sort = spillOf(commit, disk::newSortSpill);
+                Spill merge = spillOf(commit, disk::newSpill);
+                Spill scratch = spillOf(new Trace(() -> 0), disk::newSpill)) {
             scratch.create("a", ByteBuffer.allocate(700_000));
 
-            assertThatThrownBy(() -> sort.create("a", ByteBuffer.allocate(500_000)))
-                    .isInstanceOfSatisfying(LedgerlineException.class, refusal -> assertThat(refusal.code())
-                            .as("the refusal of a commit that fits alone")
-                            .isEqualTo(ErrorCode.BUSY));
+            for (Spill spill : List.of(sort, merge)) {
+                assertFailsWith(ErrorCode.BUSY, "Try again", () -> spill.create("a", ByteBuffer.allocate(500_000)));
+            }
         }
+    }
+
+    @Test
+    void oneThatItsOwnFilesCrowdOutIsNot() {
+        Trace commit = new Trace(() -> 0);
+        try (Spill sort = spillOf(commit, disk::newSortSpill);
+                Spill join = spillOf(commit, disk::newSortSpill);
+                Spill scratch = spillOf(commit, disk::newSpill)) {
+            join.create("a", ByteBuffer.allocate(350_000));
+            scratch.create("a", ByteBuffer.allocate(350_000));
+
+            assertFailsWith(
+                    ErrorCode.SPILL_CAP_EXCEEDED, "cap of", () -> sort.create("a", ByteBuffer.allocate(500_000)));
+        }
+    }
+
+    private static Spill spillOf(Trace request, Supplier<Spill> opening) {
+        List<Spill> opened = new ArrayList<>();
+        request.work(() -> opened.add(opening.get()));
+        return opened.get(0);
     }
 
     @Test

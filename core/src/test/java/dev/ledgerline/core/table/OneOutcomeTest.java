@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,6 +168,64 @@ class OneOutcomeTest {
                 .isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEarlyCommitOfAMergeLeavesNoCallThatCouldLandLater(boolean repeatedElsewhere) {
+        String merge = sequencer.table().merges().open(MERGE).id();
+        List<Cluster.Delivery> calls = new ArrayList<>();
+        follower.link = delivery -> {
+            calls.add(delivery);
+            if (repeatedElsewhere) {
+                assertRefused(
+                        ErrorCode.CONFLICT, () -> sequencer.table().merges().commit(merge));
+                sequencer.handIn(merge, 0, Edit.add("merged", 1));
+            }
+            return delivery.arrive();
+        };
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().merges().commit(merge));
+        follower.link = Cluster.Delivery::arrive;
+        sequencer.handIn(merge, 0, Edit.add("merged", 1));
+
+        calls.forEach(Cluster.Delivery::arrive);
+
+        assertThat(sequencer.version()).isEqualTo(2);
+        assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
+    }
+
+    @Test
+    @KnownBug(value = "early-merge-commit-landed-later", failsWith = "the version after the copy of a refused commit")
+    void norDoesACopyThatReachesItsCoordinatorAfterTheLastResult() {
+        String merge = sequencer.table().merges().open(MERGE).id();
+        ThrowingCallable request = () -> follower.table().merges().commit(merge);
+        assertRefused(ErrorCode.CONFLICT, request);
+        sequencer.handIn(merge, 0, Edit.add("merged", 1));
+
+        Throwable refusal = catchThrowable(request);
+
+        assertThat(sequencer.version())
+                .as("the version after the copy of a refused commit")
+                .isEqualTo(2);
+        assertThat(refusal).hasMessageContaining("no result yet");
+    }
+
+    @Test
+    void aCommittedMergeWhoseResultsAreCleanedUpIsNotTakenForUnfinished() {
+        String merge = sequencer.table().merges().open(MERGE).id();
+        sequencer.handIn(merge, 0, Edit.add("merged", 1));
+        follower.assertCurrent();
+        follower.pauseAt(step -> step.name().contains(".result-"), () -> {
+            sequencer.table().merges().commit(merge);
+            cluster.model.apply(Edit.add("merged", 1));
+            for (int i = 0; i < 5; i++) {
+                sequencer.outliveRetention();
+            }
+            assertThat(cluster.objects("runs/")).noneMatch(name -> name.contains(".result-"));
+        });
+
+        assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
+        assertThat(sequencer.version()).isGreaterThan(3);
+    }
+
     @Test
     void aRefusalLastsThoughItsTokenGetsAnotherRole() {
         CommitOptions fourth = KEYED.withVersion(4);
@@ -221,15 +281,42 @@ class OneOutcomeTest {
     }
 
     @Test
-    @KnownBug(value = "small-handle-serves-twice", failsWith = "code to raise a throwable")
     void aSmallHandleServesOnce() {
-        byte[] handle;
-        try (ChangeBuilder builder = follower.table().newChange()) {
-            handle = TableFixture.build(builder, Edit.add("a", 1), true).toBytes();
-        }
-        follower.table().commitHandle(handle, KEYED);
+        Merges merges = follower.table().merges();
+        String merge = merges.open(MERGE).id();
+        byte[] handle = smallHandle();
+        assertRefused(
+                ErrorCode.CONFLICT, () -> follower.table().commitHandle(handle, CommitOptions.NONE.withVersion(9)));
+        long version = follower.table().commitHandle(handle, KEYED).version();
+        sequencer.table().checkpoint(true);
 
+        assertThat(follower.table().commitHandle(handle, KEYED).version()).isEqualTo(version);
         assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().commitHandle(handle, CommitOptions.NONE));
+        assertRefused(ErrorCode.BAD_REQUEST, () -> merges.prepareResult(merge, 0, handle)
+                .run());
+        byte[] joined = Change.concat(List.of(Change.fromBytes(handle), sequencer.stored(Edit.add("b", 1))))
+                .toBytes();
+        assertRefused(ErrorCode.BAD_REQUEST, () -> cluster.start().table().commitHandle(joined, CommitOptions.NONE))
+                .hasMessageContaining("used before");
+    }
+
+    @Test
+    void aSmallHandleIsUsedUpByATask() {
+        Merges merges = follower.table().merges();
+        String merge = merges.open(MergeRequest.of(null, 2)).id();
+        byte[] handle = smallHandle();
+        merges.prepareResult(merge, 0, handle).run();
+        merges.prepareResult(merge, 0, handle).run();
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> merges.prepareResult(merge, 1, handle)
+                .run());
+        assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().commitHandle(handle, KEYED));
+    }
+
+    private byte[] smallHandle() {
+        try (ChangeBuilder builder = follower.table().newChange()) {
+            return TableFixture.build(builder, Edit.add("a", 1), true).toBytes();
+        }
     }
 
     @Test

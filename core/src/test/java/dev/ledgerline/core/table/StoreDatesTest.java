@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -198,17 +197,5 @@ class StoreDatesTest {
         vacuum();
 
         assertThat(node.table().log().current().layout().claims()).hasSize(1);
-    }
-
-    @Test
-    @KnownBug(value = "write-token-can-have-files-deleted", failsWith = "to be true but was false")
-    void aStrangersFileSurvivesBeingAddedAndRemoved() {
-        cluster.store.create("t/notes.txt");
-        node.send(Edit.add("notes.txt", 1), CommitOptions.NONE);
-        node.send(Edit.remove("notes.txt"), CommitOptions.NONE);
-        cluster.clock.advance(LONGER);
-        vacuum();
-
-        assertThat(cluster.hasDataFile("notes.txt")).isTrue();
     }
 }

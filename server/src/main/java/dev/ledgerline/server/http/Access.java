@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a token allows.
  *
- * @param name what the history calls the token
+ * @param name as in {@link Sender#token}
  * @param tables their names, in which a last {@code *} stands for any ending
  */
 public record Access(Role role, @Nullable String name, List<String> tables) {

@@ -3,6 +3,7 @@ package dev.ledgerline.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.server.admission.BufferBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class ListingReply {
 
     private long collectedBytes;
     private boolean measures;
+    private @Nullable LocalDisk spoolDisk;
     private long measuredBytes = -1;
     private @Nullable Rest rest;
 
@@ -67,6 +69,13 @@ public final class ListingReply {
         reply.start();
     }
 
+    /** The same for one whose bytes differ each time. Where there are no chunks, a long one goes through {@code disk}. */
+    public static void sendSpooled(Exchange exchange, String contentType, Listing listing, LocalDisk disk) {
+        ListingReply reply = new ListingReply(exchange, contentType, listing);
+        reply.spoolDisk = exchange.hasChunks() ? null : disk;
+        reply.start();
+    }
+
     private void start() {
         Steps steps = exchange.steps();
         try {
@@ -75,7 +84,9 @@ public final class ListingReply {
             if (rest != null) {
                 exchange.countAsLarge();
                 steps.requireStream();
-                if (exchange.followsDamage()) {
+                if (spoolDisk != null) {
+                    spool(spoolDisk);
+                } else if (exchange.followsDamage()) {
                     rehearse();
                 }
                 if (measures && rest != null) {
@@ -110,6 +121,16 @@ public final class ListingReply {
         }
         reset();
         listing.open(source -> collect(source, 0));
+    }
+
+    private void spool(LocalDisk disk) {
+        reset();
+        listing.open(source -> {
+            reset();
+            SpooledSource whole = SpooledSource.of(source, disk);
+            rest = new Rest(whole, ByteBuffer.allocate(0));
+            measuredBytes = whole.bytes();
+        });
     }
 
     private void collect(Listing.Source source, int limitBytes) {

@@ -54,7 +54,7 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
 
     private void readEnded(Exchange exchange) {
         long version = exchange.path().number("version");
-        PlanReply reply = new PlanReply(exchange, tables.ledger().planner(), false, null);
+        PlanReply reply = new PlanReply(exchange, tables, false, null);
         exchange.runIn(lanes.tasks(), () -> {
             Table table = tables.open(exchange);
             reply.send(reader -> table.readingEnded(version, view -> {

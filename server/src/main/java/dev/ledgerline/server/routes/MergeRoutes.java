@@ -91,7 +91,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         int number = task(exchange);
         PlanReply reply = new PlanReply(
                 exchange,
-                tables.ledger().planner(),
+                tables,
                 exchange.query().flag("stats"),
                 exchange.query().optionalNames("statsColumns"));
         exchange.runIn(lanes.tasks(), () -> {

@@ -4,6 +4,7 @@ import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.plan.PlanFormat;
@@ -24,13 +25,15 @@ import org.jspecify.annotations.Nullable;
 final class PlanReply {
     private final Exchange exchange;
     private final Planner planner;
+    private final LocalDisk disk;
     private final boolean stats;
     private final @Nullable List<String> statsColumns;
     private final String mediaType;
 
-    PlanReply(Exchange exchange, Planner planner, boolean stats, @Nullable List<String> statsColumns) {
+    PlanReply(Exchange exchange, Tables tables, boolean stats, @Nullable List<String> statsColumns) {
         this.exchange = exchange;
-        this.planner = planner;
+        this.planner = tables.ledger().planner();
+        this.disk = tables.resources().disk();
         this.stats = stats;
         this.statsColumns = statsColumns;
         this.mediaType = exchange.headerNames(HttpHeader.ACCEPT, MediaTypes.COMPACT_ARROW)
@@ -40,7 +43,12 @@ final class PlanReply {
 
     /** The listing takes its sources from {@link #scan}. */
     void send(Listing listing) {
-        ListingReply.send(exchange, mediaType, listing);
+        if (mediaType.equals(MediaTypes.JSON_LINES)) {
+            ListingReply.send(exchange, mediaType, listing);
+        } else {
+            // Arrow's readers take a stream that stops between two messages for a whole one.
+            ListingReply.sendSpooled(exchange, mediaType, listing, disk);
+        }
     }
 
     Listing.Source scan(Table table, View view, @Nullable String where, TableDefinition columns, KeyRange range) {
@@ -60,11 +68,10 @@ final class PlanReply {
             throw DeletionVector.unknownToReader();
         }
         PlanFormat allowed = knowsVectors ? format : new WithoutVectors(format);
-        Listing.Source source = ScanSource.open(
+        return ScanSource.open(
                 table,
                 planner.parse(where, columns),
                 condition -> planner.scan(candidates(table, view, condition, range), condition, range, allowed));
-        return !mediaType.equals(MediaTypes.JSON_LINES) && !exchange.hasChunks() ? new UnalignedPieces(source) : source;
     }
 
     private List<MaskedRun> candidates(Table table, View view, Condition condition, KeyRange range) {

@@ -95,7 +95,7 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
     private void plan(Exchange exchange, PlanRequest request) {
         Table table = tables.open(exchange);
         KeyRange range = new KeyRange(request.from(), request.to());
-        PlanReply reply = new PlanReply(exchange, planner(), request.stats(), request.statsColumns());
+        PlanReply reply = new PlanReply(exchange, tables, request.stats(), request.statsColumns());
         reply.send(reader -> table.readingAhead(request.at(), view -> {
             Listing.Source scan = reply.scan(table, view, request.where(), view.definition(), range);
             reader.accept(

@@ -1,6 +1,7 @@
 package dev.ledgerline.server.security;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.server.http.Access;
 import dev.ledgerline.server.http.Role;
 import java.io.IOException;
@@ -179,7 +180,7 @@ public final class Tokens {
                         + " name=NAME and, unless it is an admin's, tables=A,B,PREFIX*. Neither holds a space.");
             }
         }
-        return new Access(role, name, tables == null ? Access.ALL_TABLES : tables);
+        return new Access(role, name == null ? Sender.UNNAMED : name, tables == null ? Access.ALL_TABLES : tables);
     }
 
     /** Not a record, whose {@code toString} could carry the secret into a log. */

@@ -1,0 +1,72 @@
+package dev.ledgerline.core.vacuum;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Finds the files in a table's folder that are no table's data. A commit may name any path, so whoever has a token could
+ * otherwise have vacuum delete them.
+ */
+final class OtherFiles {
+    /** Parquet begins and ends with one of these. The second is for an encrypted footer. */
+    private static final Set<String> MAGICS = Set.of("PAR1", "PARE");
+
+    private static final int MAGIC_BYTES = 4;
+
+    private OtherFiles() {}
+
+    /** Reads only those files whose names do not tell. */
+    static Set<String> among(List<String> paths, Store files, Cores cores) {
+        Set<String> others = ConcurrentHashMap.newKeySet();
+        List<String> unclear = new ArrayList<>();
+        for (String path : paths) {
+            // A file system may ignore letter case.
+            String name = "/" + path.toLowerCase(Locale.ROOT);
+            if (name.contains("/_delta_log/")) {
+                others.add(path);
+            } else if (!name.endsWith(".parquet")) {
+                unclear.add(path);
+            }
+        }
+        cores.forEachBlocking(unclear.size(), i -> {
+            if (!isParquet(unclear.get(i), files)) {
+                others.add(unclear.get(i));
+            }
+        });
+        return others;
+    }
+
+    private static boolean isParquet(String path, Store files) {
+        try {
+            long bytes = files.size(path);
+            return bytes > 2 * MAGIC_BYTES
+                    && hasMagicAt(0, path, files)
+                    && hasMagicAt(bytes - MAGIC_BYTES, path, files);
+        } catch (CorruptException gone) {
+            return false;
+        } catch (StoreException e) {
+            if (!e.isDenied()) {
+                throw e;
+            }
+            return false;
+        } finally {
+            // The path may get another file.
+            files.distrust(path);
+        }
+    }
+
+    private static boolean hasMagicAt(long offset, String path, Store files) {
+        byte[] found = new byte[MAGIC_BYTES];
+        files.read(path, offset, found, 0, found.length);
+        return MAGICS.contains(new String(found, US_ASCII));
+    }
+}
