@@ -113,7 +113,7 @@ class MinioLockTest {
     }
 
     @Test
-    @KnownBug(value = "vacuum-went-on-in-the-next-folder", failsWith = "but these elements did not")
+    @KnownBug(value = "vacuum-went-on-in-the-next-folder", failsWith = "the next table's files")
     void andIfItIsHeldUpAfterItsCheck() {
         HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-after"));
     }

@@ -12,6 +12,8 @@ import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
@@ -41,12 +43,13 @@ public enum HeldUpVacuum {
             for (String path : PATHS) {
                 store.create("t/" + path, ByteBuffer.allocate(1));
                 TableFixture.commit(table, Edit.add(path, 1), true, CommitOptions.NONE);
-                TableFixture.commit(table, Edit.remove(path), true, CommitOptions.NONE);
             }
+            // In one version, so that they expire together and the held-up batch has them all.
+            TableFixture.commit(table, new Edit(Map.of(), Set.copyOf(PATHS)), true, CommitOptions.NONE);
             vacuumUntil(isEmptied, table);
             ledger.planner().close();
         }
-        assertThat(PATHS).allMatch(path -> store.size("t/" + path) == 2);
+        assertThat(PATHS).as("the next table's files").allMatch(path -> store.size("t/" + path) == 2);
     }
 
     private static void vacuumUntil(AtomicBoolean isEmptied, Table table) {
@@ -66,6 +69,9 @@ public enum HeldUpVacuum {
         return new ForwardingStore(store) {
             @Override
             public Deletion prepareDelete(List<Dated> objects) {
+                if (objects.stream().noneMatch(object -> object.name().endsWith("file"))) {
+                    return inner.prepareDelete(objects);
+                }
                 pass(BEFORE_IT_FIXES_ITS_FILES, meanwhile);
                 Deletion prepared = inner.prepareDelete(objects);
                 pass(BEFORE_ITS_CHECK, meanwhile);
