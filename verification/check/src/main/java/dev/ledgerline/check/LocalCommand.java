@@ -45,6 +45,9 @@ final class LocalCommand implements Callable<Integer> {
     @Option(names = "--keys", description = "Also work key columns, renames, crowds of merges and automatic packing.")
     boolean keys;
 
+    @Option(names = "--vectors", description = "Have the commands change rows by deletion vectors.")
+    boolean vectors;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         return JudgeCommand.report(check());
@@ -76,7 +79,7 @@ final class LocalCommand implements Callable<Integer> {
                 if (!options.upgrades()) {
                     recoveries.start();
                 }
-                rows.fill(load.retention());
+                rows.fill(load.retention(), vectors);
                 new Load(load, target, recorder).run(rows.during(recoveries.until(trouble)));
                 recoveries.finish();
             } finally {

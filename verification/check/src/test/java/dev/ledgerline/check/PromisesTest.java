@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.check.judge.Promise;
 import dev.ledgerline.check.judge.Verdict;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,18 +15,16 @@ class PromisesTest {
     @Test
     void everyPromiseIsKeptWhileCoordinatorsAreKilledPausedAndWiped(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-        Verdict verdict = CommandLine.populateCommand(
-                        new LocalCommand(),
-                        "--launcher=../../ledgerline",
-                        "--directory=" + directory,
-                        "--seconds=40",
-                        "--writers=100",
-                        "--rate=40",
-                        "--files=10000",
-                        "--retention=20")
-                .check();
+        assertAllTriedAndKept(checkUnderFaults(directory));
+    }
+
+    @Test
+    void alsoWithKeyColumnsAndDeletionVectors(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
+        Verdict verdict = checkUnderFaults(directory, "--keys", "--vectors");
 
         assertAllTriedAndKept(verdict);
+        assertThat(verdict.toString()).contains("To the keyed table", "deletion vectors were committed");
     }
 
     @Test
@@ -44,6 +43,19 @@ class PromisesTest {
 
         assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.OUTAGE);
         assertThat(verdict.toString()).contains("3 faults");
+    }
+
+    private static Verdict checkUnderFaults(Path directory, String... options) throws Exception {
+        Stream<String> load = Stream.of(
+                "--launcher=../../ledgerline",
+                "--directory=" + directory,
+                "--seconds=40",
+                "--writers=100",
+                "--rate=40",
+                "--files=10000",
+                "--retention=20");
+        String[] arguments = Stream.concat(load, Stream.of(options)).toArray(String[]::new);
+        return CommandLine.populateCommand(new LocalCommand(), arguments).check();
     }
 
     static void assertAllTriedAndKept(Verdict verdict) {

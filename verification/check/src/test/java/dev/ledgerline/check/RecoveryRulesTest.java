@@ -266,6 +266,20 @@ class RecoveryRulesTest {
         assertThat(broken()).isEmpty();
     }
 
+    @Test
+    void aRecoveryAsksForDiscardOnlyIfItMayBeARepeat() {
+        String said = "To give those commits up, pass --discard new.";
+        replace(5, 2);
+        plan("new", 5, 1L, 2L);
+        commit("new", 4, 6);
+        events.add(new Run(time++, time++, Job.REPLACE, "", 4, NONE, NONE, "", said));
+        assertThat(broken()).isEmpty();
+
+        run(Job.BACKUP, "", 0, NONE, 6);
+        events.add(new Run(time++, time++, Job.REPLACE, "", 4, NONE, NONE, "", said));
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
     private void replace(long version, long copied) {
         run(Job.REPLACE, "", 0, version, copied);
         describe("new", version);

@@ -10,6 +10,7 @@ import dev.ledgerline.check.history.Event.Command;
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Gone;
 import dev.ledgerline.check.history.Event.Logged;
+import dev.ledgerline.check.history.Event.OpenMerges;
 import dev.ledgerline.check.history.Event.Proposal;
 import dev.ledgerline.check.history.Event.RowVersion;
 import dev.ledgerline.check.history.Event.Setup;
@@ -260,6 +261,19 @@ class RowRulesTest {
         events.add(new RowVersion(2, time + 5, repeat.author(), List.of("file 2"), List.of()));
         events.add(new Gone(time + 6, "file 2"));
         assertThat(broken()).containsExactlyInAnyOrder(Promise.ROWS_ONCE, Promise.ROW_FILES);
+    }
+
+    @Test
+    void aFailedMergeHoldsPackingBackOnlyUntilItIsAbandoned() {
+        run(RowWork.of(Verb.MERGE, List.of(REVISED)), Command.KILLED, Question.NONE);
+        time += Command.ABANDONED_AFTER.toMillis() * 1000;
+        events.add(new OpenMerges(time++, time++, List.of("orphan")));
+        events.add(failure(Verb.OPTIMIZE, 0, 4, "Packed nothing"));
+        assertThat(broken()).isEmpty();
+
+        events.add(new OpenMerges(time++, time++, List.of()));
+        events.add(failure(Verb.OPTIMIZE, 0, 4, "Packed nothing"));
+        assertThat(broken()).containsExactly(Promise.SOUND);
     }
 
     /** The command begins at version 1, just as version 2 removes its file. */

@@ -25,6 +25,7 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Reached.class),
     @JsonSubTypes.Type(Event.Command.class),
     @JsonSubTypes.Type(Event.RowVersion.class),
+    @JsonSubTypes.Type(Event.OpenMerges.class),
     @JsonSubTypes.Type(Event.Gone.class),
     @JsonSubTypes.Type(Event.Backdated.class),
     @JsonSubTypes.Type(Event.Write.class),
@@ -101,6 +102,9 @@ public sealed interface Event {
     /** A version of the table of real rows, with the time that its log states. */
     record RowVersion(long version, long time, String author, List<String> adds, List<String> removes)
             implements Event {}
+
+    /** The merges of real rows that were open at some moment of this span. */
+    record OpenMerges(long start, long end, List<String> ids) implements Event {}
 
     /** When a committed file of real rows was first missed in the store. */
     record Gone(long time, String path) implements Event {}

@@ -4,6 +4,7 @@ import dev.ledgerline.check.history.Event.Backdated;
 import dev.ledgerline.check.history.Event.Command;
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Gone;
+import dev.ledgerline.check.history.Event.OpenMerges;
 import dev.ledgerline.check.history.Event.RowVersion;
 import dev.ledgerline.check.history.History;
 import dev.ledgerline.check.history.Question;
@@ -11,6 +12,7 @@ import dev.ledgerline.check.history.RowWork;
 import dev.ledgerline.check.history.RowWork.Row;
 import dev.ledgerline.check.history.RowWork.Verb;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +38,8 @@ final class RowRules {
 
     /** For how long a command repeats a request that fails. */
     private static final long PATIENCE_MICROS = 60_000_000;
+
+    private static final long ABANDONED_AFTER_MICROS = Command.ABANDONED_AFTER.toMillis() * 1000;
 
     /** The exit statuses of a command whose merge was abandoned under it. */
     private static final Set<Integer> MERGE_IS_GONE = Set.of(2, 3);
@@ -98,18 +102,23 @@ final class RowRules {
             verdict.note("%,d versions of real rows; %,d of their files were deleted"
                     .formatted(log.size(), history.all(Gone.class).size()));
         }
-        notePacking();
+        noteFiles();
     }
 
-    private void notePacking() {
+    private void noteFiles() {
         Set<String> live = new HashSet<>();
         List<Integer> left = new ArrayList<>();
+        long vectors = 0;
         for (RowVersion version : log) {
+            vectors += version.adds().stream().filter(live::contains).count();
             version.removes().forEach(live::remove);
             live.addAll(version.adds());
             if (version.author().equals(AUTOMATIC_PACKING)) {
                 left.add(live.size());
             }
+        }
+        if (vectors > 0) {
+            verdict.note("%,d deletion vectors were committed".formatted(vectors));
         }
         if (!left.isEmpty()) {
             verdict.note("Live files after each automatic packing: " + left + "; at the end: " + live.size());
@@ -206,7 +215,7 @@ final class RowRules {
         }
         boolean abandoned = MERGE_IS_GONE.contains(status)
                 && ABANDONED.matcher(command.said()).find()
-                && command.end() - command.start() >= Command.ABANDONED_AFTER.toMillis() * 1000;
+                && command.end() - command.start() >= ABANDONED_AFTER_MICROS;
         Verb verb = command.work().verb();
         boolean readsAVersion = verb != Verb.APPEND && verb != Verb.VACUUM;
         return abandoned || (readsAVersion && (metExpiredVersion(command) || metVacuumedFile(command)));
@@ -232,8 +241,19 @@ final class RowRules {
                 && commands.stream()
                         .filter(other -> other.work().verb() == Verb.MERGE
                                 || other.work().verb() == Verb.DELETE)
-                        .anyMatch(other -> other.start() <= command.end()
-                                && (other.end() >= command.start() || other.status() != 0));
+                        .filter(other -> other.start() <= command.end())
+                        .anyMatch(other -> other.end() >= command.start()
+                                || (other.status() != 0 && !hasLostItsMerge(other, command.start())));
+    }
+
+    /** Whether all merges that were open a while after the command, when its last request had landed, have ended. */
+    private boolean hasLostItsMerge(Command failed, long time) {
+        List<OpenMerges> listings = history.all(OpenMerges.class).stream()
+                .filter(open -> open.start() > failed.end() + ABANDONED_AFTER_MICROS && open.end() < time)
+                .toList();
+        return listings.stream()
+                .anyMatch(
+                        open -> Collections.disjoint(open.ids(), listings.get(0).ids()));
     }
 
     private boolean metBackdatedNote(Command command) {
@@ -289,7 +309,10 @@ final class RowRules {
 
     private void checkDataFiles() {
         Map<String, Long> removals = new HashMap<>();
-        log.forEach(version -> version.removes().forEach(path -> removals.put(path, version.version())));
+        for (RowVersion version : log) {
+            version.removes().forEach(path -> removals.put(path, version.version()));
+            version.adds().forEach(removals::remove);
+        }
         Map<String, Long> missed =
                 history.all(Gone.class).stream().collect(Collectors.toMap(Gone::path, Gone::time, Math::min));
         for (String path :

@@ -85,7 +85,8 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
         } else if (run.job() == Job.RECOVER || run.job() == Job.REPLACE) {
             List<Holder> met = holders.during(run.start(), run.end());
             boolean mayBeARepeat = met.stream()
-                    .anyMatch(holder -> !holder.wasCreated && run.said().contains("--discard " + holder.id));
+                    .anyMatch(holder ->
+                            run.said().contains("--discard " + holder.id) && mayRepeatRecoveryOf(holder, run));
             return run.status() == CONFLICT && (mayBeARepeat || met.size() > (run.job() == Job.REPLACE ? 1 : 0));
         }
         return switch (run.status()) {
@@ -96,6 +97,21 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
             case FAILED, BAD_INPUT, CONFLICT -> holders.mayMeetRemoval(run.start(), run.end());
             default -> false;
         };
+    }
+
+    /** It cannot if that recovery reported its success, and this run reads another copy. */
+    private boolean mayRepeatRecoveryOf(Holder holder, Run run) {
+        return !holder.wasCreated
+                && holders.confirmedRecoveryOf(holder)
+                        .filter(first -> first.end() < run.start())
+                        .filter(first -> !first.subject().equals(run.subject()) || wasBackedUpBetween(first, run))
+                        .isEmpty();
+    }
+
+    private boolean wasBackedUpBetween(Run first, Run second) {
+        return history.all(Run.class).stream()
+                .filter(run -> run.job() == Job.BACKUP && run.status() == 0)
+                .anyMatch(backup -> backup.start() > first.end() && backup.end() < second.start());
     }
 
     private boolean missedRemovedFolder(Run run, String complaint) {

@@ -37,6 +37,7 @@ public final class Http {
 
     private static Optional<String> send(HttpRequest.Builder request, String token, Duration patience)
             throws InterruptedException {
+        request.header("Ledgerline-Features", "deletion-vectors");
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }

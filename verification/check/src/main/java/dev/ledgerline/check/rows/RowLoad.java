@@ -1,6 +1,5 @@
 package dev.ledgerline.check.rows;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ledgerline.check.history.Event.Command;
 import dev.ledgerline.check.history.Question;
 import dev.ledgerline.check.history.Recorder;
@@ -13,6 +12,7 @@ import dev.ledgerline.check.process.LocalCluster;
 import dev.ledgerline.check.process.Shell;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -55,10 +55,17 @@ public final class RowLoad {
         batch = nextBatch();
     }
 
-    /** Creates the table with its first batch, so that it has files to lose however few commands succeed later. */
-    public void fill(Duration retention) throws IOException, InterruptedException {
-        table.create(retention, keyed ? KEYED_AND_PACKED : List.of());
+    /** Creates the table with its first batch and vector, so that it has them to lose however few commands succeed later. */
+    public void fill(Duration retention, boolean vectors) throws IOException, InterruptedException {
+        List<String> options = new ArrayList<>(keyed ? KEYED_AND_PACKED : List.of());
+        if (vectors) {
+            options.add("--deletion-vectors");
+        }
+        table.create(retention, options);
         append();
+        if (vectors) {
+            table.run(RowWork.of(Verb.DELETE, revised(LongStream.of(CONTESTED_IDS))), Optional.empty());
+        }
     }
 
     /** Works for as long as the trouble lasts, and then reads everything back. */
@@ -162,9 +169,7 @@ public final class RowLoad {
 
     /** The merge of a killed command would hold optimize and cleanup back for an hour. */
     private void abandonOrphans() throws IOException, InterruptedException {
-        List<String> open = new ObjectMapper()
-                .readTree(table.administer("merges", RowTable.NAME, "--json").output())
-                .findValuesAsText("id");
+        List<String> open = table.openMerges();
         for (String id : open) {
             if (openMerges.contains(id)) {
                 table.administer("merges", RowTable.NAME, "--abandon", id);

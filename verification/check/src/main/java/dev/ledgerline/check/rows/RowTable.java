@@ -1,7 +1,9 @@
 package dev.ledgerline.check.rows;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ledgerline.check.history.Event.Command;
 import dev.ledgerline.check.history.Event.Malformed;
+import dev.ledgerline.check.history.Event.OpenMerges;
 import dev.ledgerline.check.history.Question;
 import dev.ledgerline.check.history.Recorder;
 import dev.ledgerline.check.history.RowWork;
@@ -58,6 +60,18 @@ final class RowTable {
     /** Runs a command that is no part of the record. */
     Shell.Result administer(String... arguments) throws IOException, InterruptedException {
         return shell.run(List.of(arguments), "", Optional.empty());
+    }
+
+    /** The ids of the open merges, or none if the command fails. */
+    List<String> openMerges() throws IOException, InterruptedException {
+        long start = recorder.now();
+        Shell.Result listed = administer("merges", NAME, "--json");
+        if (listed.status() != 0) {
+            return List.of();
+        }
+        List<String> ids = new ObjectMapper().readTree(listed.output()).findValuesAsText("id");
+        recorder.add(new OpenMerges(start, recorder.now(), ids));
+        return ids;
     }
 
     long newestVersion() {
