@@ -124,6 +124,50 @@ class ChangedColumnsTest(unittest.TestCase):
         self.assertRaisesRegex(BadRequestError, "field ids", self.table.load().append, self.rows)
 
 
+class NarrowerFilesTest(unittest.TestCase):
+    """PyIceberg converts a literal to the type that each file has."""
+
+    def tables(self, narrow: str, wide: str, values: pa.Array) -> list[Table]:
+        """One that was widened after it got these values, and one that never had their type."""
+        widened, other = Fixture({"x": narrow}, []), Fixture({"x": wide}, [])
+        call("PATCH", widened.name, {"properties": {"iceberg.appends": "true"}})
+        widened.load().append(pa.table({"x": values}))
+        call("PATCH", widened.name, {"changeColumns": {"widen": {"x": wide}}})
+        file = other.folder / "narrow.parquet"
+        pq.write_table(pa.table({"x": values}), file)
+        present = values.drop_null().to_pylist()
+        bounds = {"minValues": {"x": min(present)}, "maxValues": {"x": max(present)}}
+        other.commit(file, {"numRecords": len(values), "nullCount": {"x": values.null_count}, **bounds}, {})
+        return [widened.load(), other.load()]
+
+    def test_a_filter_that_would_be_misjudged_is_refused(self) -> None:
+        for table in self.tables("integer", "long", pa.array([-(2**31), 2**31 - 1, None], pa.int32())):
+            for where in (
+                "x < $",
+                "x != $",
+                "x != -$",
+                "not (x > $)",
+                "not (x = $)",
+                "x in (1, $)",
+                "x not in (1, -$)",
+            ):
+                scan = table.scan(where.replace("$", "3000000000"))
+                self.assertRaisesRegex(BadRequestError, "PyIceberg would", scan.to_arrow)
+            self.assertEqual(len(table.scan("x > 3000000000 or x > 0").to_arrow()), 1)
+        for table in self.tables("float", "double", pa.array([0.1, 0.7], pa.float32())):
+            for where in ("x > 0.1", "x < 0.7", "x != 0.1", "not (x <= 0.1)"):
+                self.assertRaisesRegex(BadRequestError, "PyIceberg would", table.scan(where).to_arrow)
+            for where in ("x >= 0.1", "x <= 0.7", "x > 0.05", "x < 0.75"):
+                self.assertEqual(len(table.scan(where).to_arrow()), 2)
+
+    def test_files_without_such_rows_or_with_the_wide_type_stop_none(self) -> None:
+        table = self.tables("integer", "long", pa.array([1, 2], pa.int32()))[0]
+        table.append(pa.table({"x": [3000000000, 0, None]}))
+
+        self.assertEqual(len(table.scan("x in (1, 3000000000)").to_arrow()), 2)
+        self.assertEqual(len(table.scan("x < 3000000000").to_arrow()), 3)
+
+
 class AppendTest(unittest.TestCase):
     def setUp(self) -> None:
         self.table = Fixture({"id": "long", "kg": "double", "hour": "integer"}, ["hour"])
@@ -298,6 +342,13 @@ class NullListsTest(unittest.TestCase):
         self.assertEqual(read("shelves"), [lists, None])
         for name in ("*", "order", "ORDER.Boxes", "order.boxes.w", "order.boxes.element.w"):
             self.assertRaisesRegex(BadRequestError, "null list", read, name)
+
+    @unittest.expectedFailure  # journal/bugs/pyiceberg-null-lists.md
+    def test_lists_that_are_truly_empty_are_appended_without_a_property(self) -> None:
+        table, (_, empty, _) = self.cases()[0]
+        table.load().append(empty)
+
+        self.assertEqual(table.load().scan().count(), len(empty))
 
     def test_an_append_is_refused_if_it_may_have_had_one(self) -> None:
         for table, (_, empty, null) in self.cases():

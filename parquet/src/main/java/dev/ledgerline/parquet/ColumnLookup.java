@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,17 +46,21 @@ public final class ColumnLookup {
      *
      * @param misplaced those that a reader by position would
      * @param absent the partition columns that the file does not hold
+     * @param narrowIds the ids of the long and double fields that it holds in 32 bits
      * @param hazards what readers would, although they find the column
      */
-    public record Gaps(BitSet misplaced, BitSet absent, List<Hazard> hazards) {
+    public record Gaps(BitSet misplaced, BitSet absent, Set<Integer> narrowIds, List<Hazard> hazards) {
         private static final int HAZARD_BYTES = 512;
+        private static final int ID_BYTES = 24;
 
         public Gaps with(List<Hazard> others) {
-            return new Gaps(misplaced, absent, others);
+            return new Gaps(misplaced, absent, narrowIds, others);
         }
 
         public long bytes() {
-            return ((long) misplaced.size() + absent.size()) / Byte.SIZE + (long) HAZARD_BYTES * hazards.size();
+            return ((long) misplaced.size() + absent.size()) / Byte.SIZE
+                    + (long) ID_BYTES * narrowIds.size()
+                    + (long) HAZARD_BYTES * hazards.size();
         }
     }
 
@@ -114,7 +119,21 @@ public final class ColumnLookup {
                     : stored.name().equals(column.name);
             absent.set(i, !column.mustBeFound && file.children().stream().noneMatch(isIt));
         }
-        return new Gaps(misplaced(file), absent, hazards);
+        return new Gaps(misplaced(file), absent, narrowIds(file), hazards);
+    }
+
+    private Set<Integer> narrowIds(FileColumn file) {
+        IdentityHashMap<FileColumn, Expected> byName = new IdentityHashMap<>();
+        pair(file, row, byName);
+        Set<Integer> narrow = new HashSet<>();
+        byName.forEach((part, expected) -> {
+            Type stored = part.element().getType();
+            if ((expected.type == DataType.Primitive.LONG || expected.type == DataType.Primitive.DOUBLE)
+                    && (stored == Type.INT32 || stored == Type.FLOAT)) {
+                narrow.add(expected.id);
+            }
+        });
+        return Set.copyOf(narrow);
     }
 
     /** Partition columns count, since the Arrow reader takes them from the file. */

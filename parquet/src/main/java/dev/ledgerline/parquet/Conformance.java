@@ -85,8 +85,10 @@ public final class Conformance {
                 .map(name -> "has a column '" + name + "', which the table lacks or stores under another name")
                 .or(() -> columns.misreading(root))
                 .or(() -> gaps.hazards().stream().map(Hazard::problem).findFirst());
-        Verdict verdict =
-                new Verdict(footer, misfit, root.hasIds() && gaps.absent().isEmpty());
+        Verdict verdict = new Verdict(
+                footer,
+                misfit,
+                root.hasIds() && gaps.absent().isEmpty() && gaps.narrowIds().isEmpty());
         last = verdict;
         return verdict;
     }

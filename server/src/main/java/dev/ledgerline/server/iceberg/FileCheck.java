@@ -4,6 +4,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.FieldNode;
+import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
@@ -52,7 +54,8 @@ import org.roaringbitmap.RoaringBitmap;
  * those that passed. For one request.
  */
 final class FileCheck {
-    private static final ColumnLookup.Gaps NO_GAPS = new ColumnLookup.Gaps(new BitSet(), new BitSet(), List.of());
+    private static final ColumnLookup.Gaps NO_GAPS =
+            new ColumnLookup.Gaps(new BitSet(), new BitSet(), Set.of(), List.of());
 
     /** Each holds a page of a file. */
     private static final int PAGE_READERS = 4;
@@ -82,7 +85,8 @@ final class FileCheck {
     private record Judged(StoredFooter footer, ColumnLookup.Gaps gaps) {}
 
     /** Names the rows of a run that have passed. A new column may claim an id or a name that was harmless before. A copy of a table has the same id and runs, but its own files and later columns. */
-    private record Passed(String location, String tableId, int leaves, int schemaHash, RunId run) {}
+    private record Passed(
+            String location, String tableId, int leaves, int schemaHash, RunId run, boolean believesEntries) {}
 
     private record Planned(
             Store folder, String path, long size, Run run, int row, boolean counted, CheckedRows passed) {}
@@ -116,7 +120,7 @@ final class FileCheck {
             BitSet lists,
             BitSet filtered,
             Set<List<String>> testedForNull) {
-        Map<RunId, CheckedRows> checked = check(files);
+        Map<RunId, CheckedRows> checked = check(files, true);
         Predicate<Hazard> matters = hazard -> matters(hazard, selected, filtered)
                 && (hazard.cause() != Hazard.Cause.NULL_DICTIONARY || testedForNull.contains(hazard.leaf()));
         readInt96(files, checked, matters.and(hazard -> hazard.cause() == Hazard.Cause.FAR_INT96));
@@ -146,21 +150,45 @@ final class FileCheck {
                         || (selected.get(hazard.column()) && !hazard.harmsOnlyFilters()));
     }
 
-    private Map<RunId, CheckedRows> check(Collection<Selection> files) {
+    /** For the files in which PyIceberg would misjudge rows by its {@link NarrowedLiterals}. */
+    void requireWide(Leaf leaf, Collection<Selection> files) {
+        int id = table.definition().nodes().stream()
+                .flatMap(FieldNode::all)
+                .filter(node -> node.statisticsKey() == leaf.ordinal())
+                .findFirst()
+                .orElseThrow()
+                .id();
+        boolean isWide = leaf.type() == DataType.Primitive.LONG || leaf.type() == DataType.Primitive.DOUBLE;
+        Map<RunId, CheckedRows> checked =
+                check(files, !table.definition().history().widenedIds().contains(id));
+        List<Selection> narrow =
+                having(files, checked, gaps -> !isWide || gaps.narrowIds().contains(id));
+        if (!narrow.isEmpty()) {
+            EntryCursor entry = narrow.get(0).run().entries(narrow.get(0).rows());
+            entry.advance();
+            throw LedgerlineException.badRequest(
+                    ("%s/%s holds '%s' in 32 bits, as a file does from before a column was widened. PyIceberg would convert the filter's number to that, and may give wrong rows."
+                                    + " Use a number that 32 bits hold exactly, or filter the rows after the scan.")
+                            .formatted(folderOf(entry).location(), entry.path(), leaf.name()));
+        }
+    }
+
+    /** @param believesEntries whether to pass a file unread that conformed when it was committed */
+    private Map<RunId, CheckedRows> check(Collection<Selection> files, boolean believesEntries) {
         Map<RunId, CheckedRows> checked = new HashMap<>();
         Map<RunId, CheckedRows> grown = new HashMap<>();
         for (Selection selection : files) {
             RunId run = selection.run().ref().id();
-            CheckedRows passed = checked.computeIfAbsent(run, this::knownOf);
+            CheckedRows passed = checked.computeIfAbsent(run, unused -> knownOf(keyOf(run, believesEntries)));
             RoaringBitmap unknown = passed.unknownAmong(selection.rows());
             if (!unknown.isEmpty()) {
                 grown.put(run, passed);
-                enqueue(selection.run(), unknown, passed);
+                enqueue(selection.run(), unknown, passed, believesEntries);
             }
         }
         readBatch();
         // Of two requests that first meet a run at once one may lose, which only costs a second reading.
-        grown.forEach((run, passed) -> resources.cache().put(keyOf(run), passed, passed.compact()));
+        grown.forEach((run, passed) -> resources.cache().put(keyOf(run, believesEntries), passed, passed.compact()));
         return checked;
     }
 
@@ -283,12 +311,12 @@ final class FileCheck {
         return (entry.flags() & RowBatch.EXTERNAL) == 0 ? ownFolder : importedFolder(entry.path());
     }
 
-    private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed) {
+    private void enqueue(Run run, RoaringBitmap rows, CheckedRows passed, boolean believesEntries) {
         RoaringBitmap conforming = new RoaringBitmap();
         for (EntryCursor entry = run.entries(rows); entry.advance(); ) {
             int index = values.seek(run, entry.row());
             boolean counted = values.recordCounts().isPresent(index);
-            if (counted && (entry.flags() & RowBatch.CONFORMS) != 0) {
+            if (believesEntries && counted && (entry.flags() & RowBatch.CONFORMS) != 0) {
                 conforming.add(entry.row());
                 continue;
             }
@@ -384,12 +412,12 @@ final class FileCheck {
         });
     }
 
-    private CheckedRows knownOf(RunId run) {
-        CheckedRows known = resources.cache().peek(keyOf(run));
+    private CheckedRows knownOf(Passed key) {
+        CheckedRows known = resources.cache().peek(key);
         return known == null ? new CheckedRows() : known;
     }
 
-    private Passed keyOf(RunId run) {
-        return new Passed(table.location(), table.id(), leaves, schemaHash, run);
+    private Passed keyOf(RunId run, boolean believesEntries) {
+        return new Passed(table.location(), table.id(), leaves, schemaHash, run, believesEntries);
     }
 }

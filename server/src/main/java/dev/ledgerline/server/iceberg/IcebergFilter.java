@@ -1,10 +1,8 @@
 package dev.ledgerline.server.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
-import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Expression;
@@ -76,44 +74,6 @@ final class IcebergFilter {
                     .forEach(leaf -> translator.forgetUnless(leaf.name().toLowerCase(Locale.ROOT), leaf.ordinal()));
         }
         return translator.translate(filter, false);
-    }
-
-    /** PyIceberg converts a literal to the type that each file has, which changes one that only the wider type holds. */
-    static void requireNarrowLiterals(JsonNode filter, TableDefinition table) {
-        List<Integer> widenedIds = table.history().widenedIds();
-        if (widenedIds.isEmpty()) {
-            return;
-        }
-        List<Integer> widened = table.nodes().stream()
-                .flatMap(FieldNode::all)
-                .filter(node -> widenedIds.contains(node.id()))
-                .map(FieldNode::statisticsKey)
-                .toList();
-        IcebergFilter columns = new IcebergFilter(table);
-        for (JsonNode term : filter.findParents("values", new ArrayList<>(filter.findParents("value")))) {
-            Leaf leaf = columns.leafOf(term);
-            for (JsonNode value : term.has("value") ? List.of(term.get("value")) : term.get("values")) {
-                if (leaf != null
-                        && widened.contains(leaf.ordinal())
-                        && changesWhenNarrowed(leaf, typeOf(term), value.asDouble())) {
-                    throw LedgerlineException.badRequest(
-                            ("The column '%s' has been widened, and PyIceberg would compare its earlier values wrongly with %s."
-                                            + " Use a number that the earlier type holds exactly, or filter the rows after the scan.")
-                                    .formatted(leaf.name(), value));
-                }
-            }
-        }
-    }
-
-    /** A comparison that every 32-bit number passes is taken to hold for nulls too. */
-    private static boolean changesWhenNarrowed(Leaf leaf, String comparison, double value) {
-        if (leaf.type() == DataType.Primitive.DOUBLE) {
-            return Double.compare((float) value, value) != 0;
-        }
-        return leaf.type() == DataType.Primitive.LONG
-                && (comparison.startsWith("lt")
-                        ? value > Integer.MAX_VALUE
-                        : comparison.startsWith("gt") && value < Integer.MIN_VALUE);
     }
 
     private void forgetUnless(String name, int key) {
@@ -248,7 +208,7 @@ final class IcebergFilter {
         return literals.isEmpty() ? Constant.FALSE : new Expression.In(leaf.path(), literals);
     }
 
-    private static String typeOf(JsonNode filter) {
+    static String typeOf(JsonNode filter) {
         String type = filter.isBoolean() ? filter.asText() : filter.path("type").asText();
         return (type.equals("literal") ? filter.path("value").asText() : type).toLowerCase(Locale.ROOT);
     }

@@ -13,11 +13,13 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.condition.Expression;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Scan;
 import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.plan.Splits;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.table.Ledger;
@@ -33,6 +35,8 @@ import dev.ledgerline.server.routes.ScanSource;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +44,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Plans scans for Iceberg clients. A short plan comes at once, and a long one as tokens for its pages. */
 record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, Admission lanes) {
@@ -73,9 +78,6 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             Table table = name.open(ledger, exchange);
             TableInfo newest = table.describe(At.newest());
             Reader reader = Reader.of(exchange, request);
-            if (reader == Reader.PYICEBERG) {
-                IcebergFilter.requireNarrowLiterals(parse(filter), newest.definition());
-            }
             // PyIceberg binds a filter to the columns that it has loaded, whichever snapshot it reads.
             boolean namesAreOfVersion = request.hasNonNull("snapshot-id") && reader != Reader.PYICEBERG;
             Optional<At> remembered = LoadedVersion.of(exchange, newest);
@@ -203,13 +205,17 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
         planned.forEach(ScanPlanning::requireNoVectors);
         JsonNode filter = parse(page.filter());
-        CheckedPage checked = new FileCheck(resources, readers, shown, page.reader())
-                .requireReadable(
-                        planned,
-                        page.selectedAmong(shown.schema().size()),
-                        page.listsAmong(shown.schema().size()),
-                        SelectedColumns.inFilter(filter, shown.schema()),
-                        IcebergFilter.testedForNull(filter, shown.definition()));
+        FileCheck check = new FileCheck(resources, readers, shown, page.reader());
+        CheckedPage checked = check.requireReadable(
+                planned,
+                page.selectedAmong(shown.schema().size()),
+                page.listsAmong(shown.schema().size()),
+                SelectedColumns.inFilter(filter, shown.schema()),
+                IcebergFilter.testedForNull(filter, shown.definition()));
+        if (page.reader() == Reader.PYICEBERG) {
+            NarrowedLiterals.misjudgedRows(filter, view.definition())
+                    .forEach((leaf, rows) -> check.requireWide(leaf, mayHoldAny(rows, planned, view, page)));
+        }
         boolean withDeletes = !checked.misplaced().isEmpty();
         TaskFormat format = new TaskFormat(
                 fields,
@@ -220,6 +226,28 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 checked,
                 withDeletes ? EmptyDeletes.provide(table, shown) : null);
         return ledger.planner().scan(view.files(), condition, page.range(), format);
+    }
+
+    private Collection<Selection> mayHoldAny(
+            List<Expression> rows, Collection<Selection> planned, View view, PlanTask page) {
+        Map<RunId, RoaringBitmap> byRun = new HashMap<>();
+        planned.forEach(some -> byRun.computeIfAbsent(some.run().ref().id(), unused -> new RoaringBitmap())
+                .or(some.rows()));
+        Queue<Selection> files = new ConcurrentLinkedQueue<>();
+        try (HeldCondition where =
+                ledger.planner().parse(page.filter(), () -> Condition.of(new Expression.Or(rows), view.definition()))) {
+            ledger.planner()
+                    .forEach(
+                            view.files(),
+                            where.condition(),
+                            page.range(),
+                            some -> files.add(new Selection(
+                                    some.run(),
+                                    RoaringBitmap.and(
+                                            some.rows(),
+                                            byRun.getOrDefault(some.run().ref().id(), new RoaringBitmap())))));
+        }
+        return files;
     }
 
     private static void requireNoVectors(Selection files) {
