@@ -11,7 +11,7 @@ Beside a local file that went by its own name, as in `rates.id`, no literal was 
 **Cause.** One `double` widens all operands of an `IN` or a `BETWEEN`. The bound plan holds a repeated expression once, so only one spelling got its cast.
 The refusal ignored the operator. A file's stand-in lacked its name.
 
-**Fix.** `FloatCasts` pins a fine number's neighbours to `float`, and finds repeats in the syntax tree. A time may be rounded down after `<=` or `>`, which changes no result. Stand-ins take DuckDB's alias.
+**Fix.** A fine number's neighbours are pinned to `float`, and repeats are found in the syntax tree, also after [the redesign](literals-rounded-out-of-sight.md). A time may be rounded down after `<=` or `>`, which changes no result. Stand-ins take DuckDB's alias.
 
 **Test.** `ExactLiteralsTest`, from `aFineNumberLeavesItsNeighboursTheirMeaning` on.
 

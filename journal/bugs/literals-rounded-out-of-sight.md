@@ -1,14 +1,21 @@
-# Commands still round a literal that is not itself an operand
+# Commands rounded a literal that was not itself an operand
 
-Open. The rest of [field/06](literals-lost-offsets-and-digits.md). Breaks W10.
+Fixed. The rest of [field/06](literals-lost-offsets-and-digits.md). Breaks W10.
 
 **Found by** an independent model tester.
 
-**How it showed.** A `float` of 0.5 matches `share IN [0.50000001]`, `share IN (SELECT 0.50000001)` and `share = 0.5 + 0.00000001`. A `double` of 2^53 equals `9007199254740993`.
-In a query that names a local file's hidden column, such as `filename`, no literal is judged, so a `TIMESTAMP` loses its offset.
+**How it showed.** A `float` of 0.5 matched `share IN [0.50000001]`, `share IN (SELECT 0.50000001)` and `share = 0.5 + 0.00000001`. A `double` of 2^53 equalled `9007199254740993`.
+In a query that named a local file's `filename`, no literal was judged. Beside a local file, an unused `WITH` query on a missing one was refused.
 
-**Cause.** `ExactLiterals` sees only casts of single constants in a plan that DuckDB can write down. In the first three cases DuckDB casts a list, a column or a sum. No wider type holds every `double`. A file's stand-in has no hidden columns.
+**Cause.** Only casts of single constants were seen, and they were changed by their place in the text. Local files were found by patterns, and their stand-ins had no hidden columns.
 
-**Not tried.** Following each constant through lists, subqueries and arithmetic to the cast that rounds it. Refusing all numbers that spell no `double` would also stop bounds that are right, such as `9223372036854775807`.
+**Fix.** DuckDB's binder says where a number ends up. `FloatingNumbers` binds the statement again with a double in the number's place, and compares the casts.
+If the number met a float, it becomes a double in the syntax tree. If that would make exact arithmetic inexact, the arithmetic's result is widened instead.
+A bound that is finer than a `double` is rounded the way that changes no result. A local file is whatever binds and has no plan.
 
-**Test.** `ExactLiteralsTest.aFineNumberIsExactWhereverItStands` and `aHiddenColumnOfALocalFileHidesNoLiteral`, which are expected to fail.
+**Test.** `ExactLiteralsTest`, from `aFineNumberIsExactWhereverItStands` on. That test once expected `= 9007199254740993` to match no `double`; `aNumberThatNoCastMakesExactIsRefused` now requires a refusal.
+
+**Cost.** A statement with a doubtful cast is bound once more for each group of fine numbers, such as a list. A fine number is refused if it is shared between a float and an exact column, or must equal a `double`.
+What is computed from columns without a fine number is still cast as a column is, so `share = n + 0.00000001` compares floats.
+
+**Not chosen.** Following each constant through the bound plan: the binder folds constants, drops their places and numbers the columns, so every operator would need a rule.

@@ -2,8 +2,8 @@ package dev.ledgerline.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.MergeClauses;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,20 +125,104 @@ class ExactLiteralsTest {
     }
 
     @Test
-    @KnownBug(value = "literals-rounded-out-of-sight", failsWith = "Expecting empty but was")
     void aFineNumberIsExactWhereverItStands() {
-        assertThat(select("half IN [0.50000001] OR half IN (SELECT 0.50000001) OR half = 0.5 + 0.00000001"
-                        + " OR pow(id, 53) = 9007199254740993"))
-                .isEmpty();
+        assertAllHold(
+                "half NOT IN [0.50000001]",
+                "half NOT IN (SELECT 0.50000001)",
+                "half <> ALL (SELECT unnest([0.50000001, 3]) WHERE id > 1)",
+                "half < (SELECT max(x) FROM (VALUES (0.50000001), (0.2)) v(x))",
+                "half NOT IN (WITH p AS (SELECT 0.50000001 UNION SELECT 7) FROM p)",
+                "half NOT IN (FROM unnest([0.50000001]))",
+                "NOT EXISTS (FROM target JOIN (VALUES (0.50000001)) v(half) USING (half))",
+                "half < 0.5 + 0.00000001",
+                "half < 0.25 + 0.25 + abs(-0.00000001)",
+                "half - 0.50000001 < 0",
+                "half < id - 1.49999999",
+                "half < coalesce(n, 0.50000001)",
+                "half < CASE WHEN id = 2 THEN 0.50000001 ELSE 0 END",
+                "half < greatest(half, n, 0.50000001)",
+                "nullif(half, 0.50000001) IS NOT NULL",
+                "(half, id) NOT IN ((0.50000001, 2), (3, 4))",
+                "{a: half} <> {a: 0.50000001}",
+                "list_filter([0.50000001], lambda x: x = half) = []",
+                "half NOT IN (id, 0.50000001)",
+                "half < 0.500_000_000_000_000_000_001");
     }
 
     @Test
-    @KnownBug(value = "literals-rounded-out-of-sight", failsWith = "size: 1 but was: 0")
+    void aFineNumberChangesNothingBesideIt() {
+        assertAllHold(
+                "tenth IN [0.1, 0.50000001]",
+                "tenth IN (SELECT 0.1 UNION ALL SELECT 0.50000001)",
+                "tenth IN (id, 0.1, 0.50000001)",
+                "tenth IN (0.3 - 0.2, 0.50000001)",
+                "tenth = CASE id WHEN 2 THEN 0.1 WHEN 3 THEN n ELSE 0.50000001 END",
+                "tenth = 0.10000001 - 0.00000001 AND tenth = (SELECT 0.10000001) - 0.00000001",
+                "coalesce(tenth, 999999999) = 0.1",
+                "half * 2 = id + 9007199254740993 - 9007199254740994",
+                "half > id // 123456789 AND half * 0 = id // 123456789",
+                "half < 0.50000001 AND 1e-1 * (id - 1) = 0.1 AND id + 9007199254740991 <> 9007199254740992",
+                "EXISTS (FROM (SELECT id + 123456789 AS x) WHERE half < x AND x = 123456791 AND x > id)",
+                "half IN (SELECT 0.50000001::FLOAT) AND [half] = [0.50000001]::FLOAT[]",
+                "half = (SELECT approx_quantile(half, 0.333333333) FROM target)");
+    }
+
+    @Test
+    void aFloatHalfwayBetweenTwoSpellingsHasBoth() {
+        update("half = 232176.125", "true");
+
+        assertAllHold("half = 232176.12", "half = 232176.13", "half > 232176.124");
+    }
+
+    @Test
+    void aBoundThatIsFinerThanADoubleIsExact() {
+        assertAllHold(
+                "pow(id, 53) < 9007199254740993",
+                "pow(id, 53) NOT BETWEEN 9007199254740993 AND 9223372036854775807",
+                "pow(id, 63) > (SELECT 9223372036854775807)",
+                "pow(id, 53) = 9007199254740993::DOUBLE",
+                "pow(id, 0) * 3.14159265358979323846 = pi()");
+    }
+
+    @Test
+    void aNumberThatNoCastMakesExactIsRefused() {
+        assertThat(List.of(
+                        "pow(id, 53) = 9007199254740993",
+                        "pow(id, 53) IN [9007199254740993]",
+                        "pow(id, 53) IN (SELECT 9007199254740993)",
+                        "half IN [id, 0.50000001]",
+                        "EXISTS (FROM (SELECT 0.50000001 AS x) WHERE half < x AND id > x)",
+                        "EXISTS (FROM query('FROM target WHERE half < 0.50000001'))",
+                        "wall IN (['2026-12-01 08:00:00+02']::TIMESTAMP[])"))
+                .allSatisfy(condition ->
+                        assertThatThrownBy(() -> select(condition), condition).hasMessageContaining("would lose"));
+    }
+
+    @Test
     void aHiddenColumnOfALocalFileHidesNoLiteral(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
+        Path json = Files.writeString(folder.resolve("ids.json"), "{\"id\":2}");
+        String parquet = cluster.putParquet("target", "ids.parquet", "SELECT 2 AS id");
 
-        assertThat(select("EXISTS (SELECT filename FROM '" + file + "') AND half < 0.50000001"))
-                .hasSize(1);
+        for (String term : List.of(
+                "EXISTS (SELECT filename FROM '%s')".formatted(file),
+                "id IN (FROM '%s' WHERE ids.FILENAME LIKE '%%json')".formatted(json),
+                "id IN (FROM '%s' WHERE file_row_number + file_index = 0)".formatted(parquet),
+                "EXISTS (SELECT filename, count(*) FROM read_csv('%s') f(k) GROUP BY filename, k ORDER BY filename)"
+                        .formatted(file),
+                "EXISTS (FROM '%1$s' a JOIN '%1$s' b USING (id) WHERE a.filename = b.filename)".formatted(file))) {
+            assertAllHold(term + " AND half < 0.50000001");
+            assertThatThrownBy(() -> select(term + " AND wall = '2026-12-01 08:00:00+02'"), "%s", term)
+                    .hasMessageContaining("would lose its offset");
+        }
+    }
+
+    @Test
+    void anUnusedQueryMayNameAMissingFile(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
+
+        assertAllHold("id IN (WITH unused AS (FROM '%s') FROM '%s') AND half < 0.50000001"
+                .formatted(folder.resolve("missing.csv"), file));
     }
 
     @Test
@@ -147,6 +232,12 @@ class ExactLiteralsTest {
         Path ids = Files.writeString(folder.resolve("ids.csv"), "id\n2\n");
         assertThat(select("id IN (WITH \"a.csv\" AS (FROM '%s') FROM \"a.csv\") AND half < 0.50000001".formatted(ids)))
                 .hasSize(1);
+    }
+
+    private void assertAllHold(String... conditions) {
+        assertAll(Stream.of(conditions)
+                .map(condition ->
+                        () -> assertThat(select(condition)).as("%s", condition).hasSize(1)));
     }
 
     private List<String> select(String condition) {

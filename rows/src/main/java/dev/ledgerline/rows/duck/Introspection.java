@@ -47,10 +47,18 @@ public final class Introspection {
         return planOf(engine, sql, false);
     }
 
+    /** Whether a query is sound, and yet DuckDB cannot write its plan down. */
+    public static boolean bindsWithoutPlan(Engine engine, String sql) {
+        return plansOf(engine, sql, false).path("error_message").asText().matches("(?i)[\\w' ]*serializ[\\w' ]*");
+    }
+
     private static Optional<JsonNode> planOf(Engine engine, String sql, boolean optimised) {
-        JsonNode tree = tree(
+        return Optional.ofNullable(plansOf(engine, sql, optimised).path("plans").get(0));
+    }
+
+    private static JsonNode plansOf(Engine engine, String sql, boolean optimised) {
+        return tree(
                 engine, "json_serialize_plan(?::VARCHAR, optimize := %s, skip_null := true)".formatted(optimised), sql);
-        return Optional.ofNullable(tree.path("plans").get(0));
     }
 
     /** The tree of a type, given DuckDB's name for it. */

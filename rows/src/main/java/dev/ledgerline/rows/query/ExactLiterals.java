@@ -1,20 +1,16 @@
 package dev.ledgerline.rows.query;
 
-import static dev.ledgerline.rows.query.FloatCasts.endOf;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.duck.Sql;
-import dev.ledgerline.rows.query.FloatCasts.Kind;
+import dev.ledgerline.rows.query.Syntax.Edits;
 import java.math.BigDecimal;
-import java.math.MathContext;
-import java.nio.charset.StandardCharsets;
-import java.util.Map;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps DuckDB from changing a literal to fit a type: it drops offsets, times of day and digits without a word. A number
@@ -25,88 +21,75 @@ public final class ExactLiterals {
             "\\s*-?\\d+\\D\\d+\\D\\d+[T\\s]+(?<clock>\\d+:[\\d:]+)(?:\\.(?<fraction>\\d*))?(?<zone>.*)",
             Pattern.DOTALL);
     private static final Pattern UTC = Pattern.compile("(?i)\\s*(Z|(Etc/)?(UTC|GMT))?\\s*([-+][0:]+)?\\s*");
-    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
-
-    /** By comparison, the operand that can be rounded down to the other's type without changing any result. */
-    private static final Map<String, Integer> ROUNDS_DOWN = Map.of(
-            "COMPARE_LESSTHANOREQUALTO", 1,
-            "COMPARE_GREATERTHAN", 1,
-            "COMPARE_GREATERTHANOREQUALTO", 0,
-            "COMPARE_LESSTHAN", 0);
-
-    private final FloatCasts floats = new FloatCasts();
 
     private ExactLiterals() {}
 
-    /**
-     * The user's SQL, with the casts that make it exact.
-     *
-     * @param start what makes a statement of it, with its columns in scope
-     */
-    public static String of(Engine engine, String start, String sql) {
-        ExactLiterals literals = new ExactLiterals();
-        Introspection.boundPlan(engine, start + sql)
-                .or(() -> LocalFileStandIns.boundPlan(engine, start + sql))
-                .ifPresent(plan -> literals.visit(plan, false, false));
-        byte[] bytes = (start + sql).getBytes(StandardCharsets.UTF_8);
-        StringBuilder exact = new StringBuilder();
-        int from = start.getBytes(StandardCharsets.UTF_8).length;
-        Map<Integer, Kind> casts = literals.floats
-                .in(() -> Introspection.parse(engine, start + sql))
-                .tailMap(from, false);
-        for (Map.Entry<Integer, Kind> cast : casts.entrySet()) {
-            int end = cast.getKey();
-            exact.append(new String(bytes, from, end - from, StandardCharsets.UTF_8))
-                    .append("::" + cast.getValue() + " ");
-            from = end;
-        }
-        return exact + new String(bytes, from, bytes.length - from, StandardCharsets.UTF_8);
+    /** The user's query, with the casts that make it exact. */
+    public static String ofQuery(Engine engine, String sql) {
+        return changed(engine, sql)
+                .map(tree -> Introspection.unparse(engine, tree))
+                .orElse(sql);
     }
 
-    private void visit(JsonNode node, boolean isCompared, boolean mayRoundDown) {
-        String type = node.path("type").asText();
-        boolean isCast = type.equals("OPERATOR_CAST");
-        String text = isCast ? textOf(node.at("/children/0")) : null;
-        if (text != null) {
-            // A cast that the user did not write has its operand's place in the statement.
-            boolean isImplied = endOf(node) == endOf(node.at("/children/0"));
-            judge(text, node, isCompared && isImplied, mayRoundDown);
-        } else if (type.equals("VALUE_CONSTANT")) {
-            floats.note(node, Kind.OTHER);
+    /** The same for one expression, given a {@code FROM} clause that has its columns. */
+    public static String ofExpression(Engine engine, String from, String sql) {
+        return changed(engine, from + " SELECT " + sql)
+                .map(tree -> "(" + new Syntax(engine).spellExpression(Syntax.firstSelected(tree)) + ")")
+                .orElse(sql);
+    }
+
+    /** Empty if the statement is exact as it is, or does not bind, which running it will report. */
+    private static Optional<JsonNode> changed(Engine engine, String sql) {
+        Optional<JsonNode> plan = Introspection.boundPlan(engine, sql);
+        if (plan.isPresent() && !mayRoundNumbers(plan.get())) {
+            return Optional.empty();
         }
-        boolean compares = type.startsWith("COMPARE_") || (isCompared && isCast);
-        for (Map.Entry<String, JsonNode> part : node.properties()) {
-            if (part.getKey().equals("children")) {
-                for (int i = 0; i < part.getValue().size(); i++) {
-                    boolean roundsDown =
-                            isCast ? mayRoundDown && isOfMicroseconds(node) : ROUNDS_DOWN.getOrDefault(type, -1) == i;
-                    visit(part.getValue().path(i), compares, roundsDown);
-                }
-            } else {
-                visit(part.getValue(), compares, false);
+        JsonNode tree = Introspection.parse(engine, sql);
+        Edits standIns = plan.isPresent() ? new Edits() : LocalFileStandIns.of(engine, tree);
+        if (plan.isEmpty()
+                && planOf(engine, standIns.applyTo(tree))
+                        .filter(ExactLiterals::mayRoundNumbers)
+                        .isEmpty()) {
+            return Optional.empty();
+        }
+        Edits edits = FloatingNumbers.editsOf(engine, tree, standIns);
+        planOf(engine, standIns.putAll(edits).applyTo(tree)).ifPresent(ExactLiterals::requireNoneRounded);
+        return edits.isEmpty() ? Optional.empty() : Optional.of(edits.applyTo(tree));
+    }
+
+    private static Optional<JsonNode> planOf(Engine engine, JsonNode tree) {
+        return Introspection.boundPlan(engine, Introspection.unparse(engine, tree));
+    }
+
+    /** Refuses the losses that no cast can prevent. */
+    private static boolean mayRoundNumbers(JsonNode plan) {
+        List<BoundCast> casts = BoundCast.allIn(plan);
+        casts.forEach(ExactLiterals::judge);
+        return casts.stream().anyMatch(FloatingNumbers::mayRound);
+    }
+
+    /** No edit reaches a number in SQL that the statement holds as text. */
+    private static void requireNoneRounded(JsonNode plan) {
+        for (BoundCast cast : BoundCast.allIn(plan)) {
+            if (cast.isForComparison() && FloatingNumbers.ROUNDS_LITERAL.test(cast)) {
+                throw FloatingNumbers.refusal(String.valueOf(cast.literal()), cast.to());
             }
         }
-        if (node.isArray()) {
-            node.forEach(element -> visit(element, isCompared, false));
+    }
+
+    private static void judge(BoundCast cast) {
+        String text = cast.literal();
+        if (text == null) {
+            return;
         }
-    }
-
-    private static boolean isOfMicroseconds(JsonNode cast) {
-        return cast.at("/return_type/id").asText().matches("TIMESTAMP( WITH TIME ZONE)?");
-    }
-
-    /** @param mustBeEqual false where rounding is meant, as in a stated cast or an assignment */
-    private void judge(String text, JsonNode cast, boolean mustBeEqual, boolean mayRoundDown) {
-        String target = cast.at("/return_type/id").asText();
-        if (target.startsWith("TIMESTAMP") || (mustBeEqual && target.equals("DATE"))) {
-            judgeTime(text, target, mayRoundDown);
-        } else if (mustBeEqual && NUMBER.matcher(text.strip()).matches()) {
-            BigDecimal number = new BigDecimal(text.strip()).stripTrailingZeros();
-            if (target.equals("FLOAT")) {
-                floats.note(cast, spellsAFloat(number) ? Kind.FLOAT : Kind.DOUBLE);
-            } else if (target.matches("DECIMAL|U?(INTEGER|[A-Z]+INT)")
-                    && number.scale() > cast.at("/return_type/type_info/scale").asInt()) {
-                throw refusal(text, "digits", target, "Write the number without quotes.");
+        if (cast.to().startsWith("TIMESTAMP")
+                || (cast.isForComparison() && cast.to().equals("DATE"))) {
+            judgeTime(text, cast.to(), cast.role() == BoundCast.Role.MAY_ROUND_DOWN);
+        } else if (cast.isForComparison() && BoundCast.isExactNumber(cast.to())) {
+            BigDecimal number = Numeral.parse(text);
+            if (number != null
+                    && number.scale() > cast.toType().at("/type_info/scale").asInt()) {
+                throw refusal(text, "digits", cast.to(), "Write the number without quotes.");
             }
         }
     }
@@ -132,22 +115,7 @@ public final class ExactLiterals {
         }
     }
 
-    /** As {@code 0.1} does, although no float is exactly that. */
-    private static boolean spellsAFloat(BigDecimal number) {
-        float nearest = Float.parseFloat(number.toString());
-        return Float.isFinite(nearest)
-                && new BigDecimal(nearest, new MathContext(number.precision())).compareTo(number) == 0;
-    }
-
-    private static @Nullable String textOf(JsonNode constant) {
-        return switch (constant.at("/value/type/id").asText()) {
-            case "VARCHAR" -> constant.at("/value/value").textValue();
-            case "INTEGER", "BIGINT", "HUGEINT", "DECIMAL" -> Constants.literal(constant);
-            default -> null;
-        };
-    }
-
-    private static LedgerlineException refusal(String text, String loss, String type, String remedy) {
+    static LedgerlineException refusal(String text, String loss, String type, String remedy) {
         return LedgerlineException.badRequest(
                 "The literal %s would lose %s as a %s. %s".formatted(Sql.text(text), loss, type, remedy));
     }

@@ -1,79 +1,97 @@
 package dev.ledgerline.rows.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.duck.Sql;
+import dev.ledgerline.rows.query.Syntax.Edits;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/**
- * Binds a query that reads local files, whose plan DuckDB cannot write down, over empty tables with their
- * columns. All else keeps its place in the text.
- */
+/** Binds a query that reads local files, whose plan DuckDB cannot write down, over empty tables with their columns. */
 final class LocalFileStandIns {
-    private static final Pattern READER = Pattern.compile("(?i)read_.*|parquet_.*|sniff_csv|glob");
-    private static final String ENDING = "\\.(csv|tsv|jsonl?|ndjson|parquet)(\\.gz|\\.zst)?";
-    private static final Pattern FILE =
-            Pattern.compile("(?i)'([^']|'')*%1$s'|\"[^\"]*%1$s\"|\\w+%1$s\\b".formatted(ENDING));
+    /** The columns that a file has beside those of {@code *}, with their types. No table can hide a column. */
+    private static final Map<String, String> HIDDEN =
+            Map.of("filename", "VARCHAR", "file_index", "UBIGINT", "file_row_number", "BIGINT");
 
     private final Engine engine;
-    private final byte[] text;
+    private final Syntax syntax;
+    private final Edits edits = new Edits();
     private final List<String> tables = new ArrayList<>();
     private final Set<String> queryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-    private LocalFileStandIns(Engine engine, String sql) {
+    private LocalFileStandIns(Engine engine) {
         this.engine = engine;
-        text = sql.getBytes(UTF_8);
+        syntax = new Syntax(engine);
     }
 
-    static Optional<JsonNode> boundPlan(Engine engine, String sql) {
-        LocalFileStandIns standIns = new LocalFileStandIns(engine, sql);
-        JsonNode tree = Introspection.parse(engine, sql);
-        tree.findValues("cte_map").forEach(with -> with.path("map")
-                .forEach(query -> standIns.queryNames.add(query.path("key").asText())));
-        standIns.visit(tree);
-        Optional<JsonNode> plan = Introspection.boundPlan(engine, new String(standIns.text, UTF_8));
-        standIns.tables.forEach(table -> engine.execute("DROP TABLE " + table));
-        return plan;
+    /** What gives the query a plan with the same casts. The tables last as long as the engine. */
+    static Edits of(Engine engine, JsonNode tree) {
+        LocalFileStandIns standIns = new LocalFileStandIns(engine);
+        standIns.noteQueryNames(tree);
+        standIns.replaceFiles(tree);
+        if (Introspection.boundPlan(engine, Introspection.unparse(engine, standIns.edits.applyTo(tree)))
+                .isEmpty()) {
+            standIns.replaceHiddenColumns(tree, false);
+        }
+        return standIns.edits;
     }
 
-    private void visit(JsonNode node) {
-        int start = node.path("query_location").asInt(-1);
-        String function = node.at("/function/function_name").asText();
-        String alias = node.path("alias").asText();
-        if (READER.matcher(function).matches()) {
-            replace(start, node.path("query_location_length").asInt(), alias.isEmpty() ? function : alias);
-        } else if (node.path("type").asText().equals("BASE_TABLE") && start >= 0) {
-            Matcher file = FILE.matcher(new String(text, start, text.length - start, UTF_8));
-            if (file.lookingAt() && !queryNames.contains(node.path("table_name").asText())) {
-                // A stated alias follows what is replaced. Without one, DuckDB takes the first word of the file's name.
-                String stem = node.path("table_name").asText().replaceFirst("(?s)(.*/)?\\.*([^.]*).*", "$2");
-                replace(start, file.group().getBytes(UTF_8).length, alias.isEmpty() ? stem : "");
-            }
+    private void noteQueryNames(JsonNode node) {
+        node.at("/cte_map/map")
+                .forEach(query -> queryNames.add(query.path("key").asText()));
+        node.forEach(this::noteQueryNames);
+    }
+
+    private void replaceFiles(JsonNode node) {
+        String type = node.path("type").asText();
+        String name = node.path("table_name").asText();
+        if (type.equals("TABLE_FUNCTION")) {
+            replaceIfFile(node, node.at("/function/function_name").asText());
+        } else if (type.equals("BASE_TABLE") && !queryNames.contains(name)) {
+            // DuckDB takes the first word of the file's name.
+            replaceIfFile(node, name.replaceFirst("(?s)(.*/)?\\.*([^.]*).*", "$2"));
         } else {
-            node.forEach(this::visit);
+            node.forEach(this::replaceFiles);
         }
     }
 
-    private void replace(int start, int length, String alias) {
-        // Unquoted, to leave room for the alias, so the space must part it from the word before.
-        String table = " _$" + tables.size();
-        byte[] standIn = (table + (alias.isEmpty() ? "" : Sql.name(alias))).getBytes(UTF_8);
-        if (standIn.length > length) {
-            standIn = table.getBytes(UTF_8);
+    private void replaceIfFile(JsonNode node, String usualAlias) {
+        String select = syntax.selectFrom(node);
+        if (Introspection.bindsWithoutPlan(engine, select)) {
+            String table = engine.keep(select + " LIMIT 0");
+            String alias = node.path("alias").asText();
+            tables.add(table);
+            edits.put(node, file -> syntax.table(table + " " + Sql.name(alias.isEmpty() ? usualAlias : alias)));
         }
-        engine.execute("CREATE TABLE %s AS FROM %s LIMIT 0".formatted(table, new String(text, start, length, UTF_8)));
-        tables.add(table);
-        Arrays.fill(text, start, start + length, (byte) ' ');
-        System.arraycopy(standIn, 0, text, start, standIn.length);
+    }
+
+    private void replaceHiddenColumns(JsonNode node, boolean isSelected) {
+        String name = Syntax.columnOf(node).toLowerCase(Locale.ROOT);
+        if (HIDDEN.containsKey(name)) {
+            // Not a constant, which DuckDB would fold together with the literals beside it.
+            edits.put(node, column -> {
+                if (isSelected && column.path("alias").asText().isEmpty()) {
+                    ((ObjectNode) column).put("alias", name);
+                }
+                return syntax.inside("txid_current()::" + HIDDEN.get(name)).apply(column);
+            });
+        }
+        for (JsonNode column : node.path("using_columns")) {
+            String joined = column.asText().toLowerCase(Locale.ROOT);
+            if (HIDDEN.containsKey(joined)) {
+                tables.forEach(table -> engine.execute(
+                        "ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s %s".formatted(table, joined, HIDDEN.get(joined))));
+            }
+        }
+        node.forEachEntry((part, child) -> replaceHiddenColumns(child, part.equals("select_list")));
+        if (node.isArray()) {
+            node.forEach(element -> replaceHiddenColumns(element, isSelected));
+        }
     }
 }

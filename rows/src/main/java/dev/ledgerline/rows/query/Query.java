@@ -43,7 +43,7 @@ public final class Query implements AutoCloseable {
             definitions.put(view, info.definition());
         });
         definitions.forEach((view, table) -> createView(view, FileScan.of(engine, table, List.of())));
-        sql = ExactLiterals.of(engine, "", references.sql());
+        sql = ExactLiterals.ofQuery(engine, references.sql());
         definitions.keySet().forEach(view -> engine.execute("DROP VIEW " + Sql.name(view)));
         uses = Pushdown.uses(engine, sql, definitions);
         references

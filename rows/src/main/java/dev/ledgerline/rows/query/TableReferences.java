@@ -116,7 +116,7 @@ record TableReferences(String sql, Map<String, Reference> views) {
         JsonNode select = Introspection.parse(engine, "SELECT 1");
         ((ObjectNode) select.at("/statements/0/node")).putArray("select_list").add(clause.path("expr"));
         String value = "coalesce((%s), error('An AT clause needs a value, not null.'))"
-                .formatted(ExactLiterals.of(engine, "", Introspection.unparse(engine, select)));
+                .formatted(ExactLiterals.ofQuery(engine, Introspection.unparse(engine, select)));
         if (clause.path("unit").asText().equalsIgnoreCase("VERSION")) {
             return At.version(engine.number("SELECT " + value + "::BIGINT"));
         }

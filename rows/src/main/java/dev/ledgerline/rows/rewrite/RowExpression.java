@@ -36,7 +36,7 @@ record RowExpression(String sql, JsonNode tree) {
 
     /** The same with {@link ExactLiterals}, given a {@code FROM} clause that has its columns. */
     RowExpression exact(Engine engine, String from) {
-        return new RowExpression(ExactLiterals.of(engine, from + " SELECT ", sql), tree);
+        return new RowExpression(ExactLiterals.ofExpression(engine, from, sql), tree);
     }
 
     /** Makes {@code now()} and its like mean this instant, whenever a task runs. */

@@ -85,7 +85,7 @@ final class UpdateRule implements RowRule {
             for (String type : engine.columnsOf("SELECT " + value + " " + noRows, (label, type) -> type)) {
                 requireKnownFields(Introspection.type(engine, type), field.type(), name);
             }
-            return ExactLiterals.of(engine, noRows + " SELECT ", Sql.cast(value, field.type()));
+            return ExactLiterals.ofExpression(engine, noRows, Sql.cast(value, field.type()));
         }
         List<Field> members = field.type() instanceof DataType.Struct struct ? struct.fields() : List.of();
         requireKnown(members, set, depth);

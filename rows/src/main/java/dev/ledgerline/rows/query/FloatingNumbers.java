@@ -1,0 +1,226 @@
+package dev.ledgerline.rows.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.duck.Introspection;
+import dev.ledgerline.rows.query.BoundCast.Role;
+import dev.ledgerline.rows.query.Syntax.Edits;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a statement's numbers from being rounded to a {@code float} or a {@code double}.
+ *
+ * <p>Where a number ends up is for DuckDB's binder to say. The statement is bound again with a double in the number's
+ * place, and the casts that come and go show what it met, through whatever lists, subqueries and functions.
+ */
+final class FloatingNumbers {
+    /** Any function of a double would do. It tells a trial's own cast from the others. */
+    private static final String MARK = "cbrt";
+
+    /** For a number that is computed from columns: the float that it spells, if any. */
+    private static final String FLOAT_OR_FINER = "list_transform([operand],"
+            + " lambda n: if(n::FLOAT::VARCHAR::DOUBLE = n::DOUBLE, n::FLOAT, n::DOUBLE))[1]";
+
+    private static final Predicate<BoundCast> NARROWS =
+            cast -> cast.to().equals("FLOAT") && !cast.from().equals("FLOAT");
+    private static final Predicate<BoundCast> IS_OWN = cast -> cast.function().equals(MARK);
+    private static final Predicate<BoundCast> WIDENS_FLOAT =
+            IS_OWN.negate().and(cast -> cast.from().equals("FLOAT") && cast.to().equals("DOUBLE"));
+    private static final Predicate<BoundCast> ROUNDS_TO_DOUBLE =
+            cast -> cast.to().equals("DOUBLE") && !cast.from().matches("FLOAT|DOUBLE");
+
+    /** Whether a cast changes a literal that is its own operand. */
+    static final Predicate<BoundCast> ROUNDS_LITERAL = NARROWS.and(cast -> {
+        BigDecimal number = Numeral.parse(cast.literal());
+        return cast.isImplied() && number != null && !Numeral.spellsAFloat(number);
+    });
+
+    private final Engine engine;
+    private final Syntax syntax;
+    private final JsonNode tree;
+    private final Edits standIns;
+    private final Numerals numerals;
+    private final Edits edits = new Edits();
+    private final Binding original;
+
+    /** @param resultTypes with floats counted as doubles */
+    private record Binding(List<BoundCast> casts, List<String> resultTypes) {}
+
+    /** The statement as it binds with these numbers as doubles. */
+    private record Trial(List<Numeral> group, Binding binding) {}
+
+    private FloatingNumbers(Engine engine, JsonNode tree, Edits standIns, Binding original) {
+        this.engine = engine;
+        this.tree = tree;
+        this.standIns = standIns;
+        this.original = original;
+        syntax = new Syntax(engine);
+        numerals = new Numerals(engine, tree);
+    }
+
+    /** Whether a number could be changed by this cast. Most statements have no such cast, and need no trials. */
+    static boolean mayRound(BoundCast cast) {
+        BigDecimal number = Numeral.parse(cast.literal());
+        return NARROWS.test(cast)
+                ? number == null || !Numeral.spellsAFloat(number)
+                : ROUNDS_TO_DOUBLE.test(cast)
+                        && cast.isForComparison()
+                        && (number == null || !Numeral.spellsADouble(number));
+    }
+
+    /** What makes the numbers exact. Refuses one that cannot be, without changing something else. */
+    static Edits editsOf(Engine engine, JsonNode tree, Edits standIns) {
+        return bind(engine, standIns.applyTo(tree))
+                .map(original -> new FloatingNumbers(engine, tree, standIns, original).find())
+                .orElseGet(Edits::new);
+    }
+
+    static LedgerlineException refusal(String number, String type) {
+        return ExactLiterals.refusal(number, "digits", type, "Write ::DOUBLE after it, to take the nearest double.");
+    }
+
+    private Edits find() {
+        trialsOf(Numeral::isFinerThanFloat).forEach(trial -> {
+            if (meetsFloat(trial.binding)) {
+                widen(trial);
+            } else {
+                fitToDoubles(trial);
+            }
+        });
+        if (!edits.isEmpty()) {
+            // One double would make doubles of the numbers beside it, and 0.1 of another value.
+            trialsOf(Numeral::needsItsFloat)
+                    .filter(trial -> meetsFloat(trial.binding) && (isHarmless(trial.binding) || isOperand(trial)))
+                    .forEach(trial -> trial.group.forEach(this::spell));
+        }
+        return edits;
+    }
+
+    private Stream<Trial> trialsOf(Predicate<Numeral> isDoubtful) {
+        return numerals.groups().stream()
+                .filter(group -> group.stream().anyMatch(isDoubtful.and(numeral -> !edits.has(numeral.node()))))
+                .flatMap(group -> trialOf(group).or(() -> trialOf(numerals.withRepeats(group))).stream());
+    }
+
+    private Optional<Trial> trialOf(List<Numeral> group) {
+        return bindAsDoubles(group.stream().map(Numeral::node).toList()).map(binding -> new Trial(group, binding));
+    }
+
+    private void widen(Trial trial) {
+        Numeral fine = trial.group.stream()
+                .filter(Numeral::isFinerThanFloat)
+                .findFirst()
+                .orElseThrow();
+        if (isHarmless(trial.binding) || isOperand(trial)) {
+            trial.group.forEach(this::spell);
+        } else if (!widensResultOf(trial.group) && !isTermOfAColumn(fine)) {
+            throw refusal(fine.value().toPlainString(), "FLOAT");
+        }
+    }
+
+    private void spell(Numeral numeral) {
+        if (numeral.isFinerThanFloat()) {
+            edits.put(numeral.node(), syntax.constant(Double.toString(numeral.amongFloats()), "DOUBLE"));
+        } else if (numeral.needsItsFloat()) {
+            edits.put(numeral.node(), syntax.constant(numeral.value().toString(), "FLOAT"));
+        }
+    }
+
+    /** Exact work with columns stays exact. Its result is widened instead, if only floats meet that. */
+    private boolean widensResultOf(List<Numeral> group) {
+        int depth = group.stream()
+                .mapToInt(numeral -> numeral.enclosing().size())
+                .min()
+                .orElse(0);
+        List<JsonNode> outermost = List.of();
+        for (int level = 0; level < depth; level++) {
+            int at = level;
+            List<JsonNode> results =
+                    group.stream().map(numeral -> numeral.enclosing().get(at)).toList();
+            if (bindAsDoubles(results)
+                    .filter(trial -> meetsFloat(trial) && isHarmless(trial))
+                    .filter(trial -> gain(trial, IS_OWN.and(cast -> BoundCast.isExactNumber(cast.from()))) > 0)
+                    .isPresent()) {
+                outermost = results;
+            } else if (!outermost.isEmpty()) {
+                break;
+            }
+        }
+        outermost.forEach(result -> edits.put(result, syntax.inside(FLOAT_OR_FINER)));
+        return !outermost.isEmpty();
+    }
+
+    /** No type is finer than a double, so a bound is rounded the way that changes no result. */
+    private void fitToDoubles(Trial trial) {
+        List<Role> roles = Stream.of(Role.values())
+                .filter(role ->
+                        gain(trial.binding, ROUNDS_TO_DOUBLE.and(cast -> cast.isForComparison() && cast.role() == role))
+                                < 0)
+                .toList();
+        boolean isHarmless = isHarmless(trial.binding);
+        for (Numeral numeral : trial.group) {
+            if (roles.isEmpty()
+                    || numeral.isInStatedCast()
+                    || Numeral.spellsADouble(numeral.value())
+                    || (!isHarmless && isTermOfAColumn(numeral))) {
+                continue;
+            }
+            double bound = roles.contains(Role.MAY_ROUND_DOWN) ? numeral.floor() : numeral.ceiling();
+            boolean needsEdit = bound != numeral.nearest();
+            if (roles.size() > 1 || roles.contains(Role.MUST_BE_EQUAL) || (needsEdit && !isHarmless)) {
+                throw refusal(numeral.value().toPlainString(), "DOUBLE");
+            } else if (needsEdit) {
+                edits.put(numeral.node(), syntax.constant(Double.toString(bound), "DOUBLE"));
+            }
+        }
+    }
+
+    /** Then it is not the number that is cast, but a computed column, like any other. */
+    private static boolean isTermOfAColumn(Numeral numeral) {
+        return numeral.enclosing().stream().limit(1).anyMatch(Numerals::isArithmetic);
+    }
+
+    private boolean meetsFloat(Binding trial) {
+        return gain(trial, NARROWS) < 0 || gain(trial, WIDENS_FLOAT) > 0;
+    }
+
+    /** Whether the numbers themselves were cast to floats, so that whatever is widened with them was a float too. */
+    private boolean isOperand(Trial trial) {
+        BigDecimal first = trial.group.get(0).value();
+        return gain(trial.binding, NARROWS.and(cast -> {
+                    BigDecimal number = Numeral.parse(cast.literal());
+                    return number != null && number.compareTo(first) == 0;
+                }))
+                < 0;
+    }
+
+    /** Whether nothing that was exact has become a double. */
+    private boolean isHarmless(Binding trial) {
+        Predicate<BoundCast> matters = cast -> cast.readsColumn() || Numerals.isArithmetic(cast.function());
+        return gain(trial, ROUNDS_TO_DOUBLE.and(IS_OWN.negate()).and(matters)) <= 0
+                && trial.resultTypes.equals(original.resultTypes);
+    }
+
+    private long gain(Binding trial, Predicate<BoundCast> kind) {
+        return trial.casts.stream().filter(kind).count()
+                - original.casts.stream().filter(kind).count();
+    }
+
+    private Optional<Binding> bindAsDoubles(List<JsonNode> expressions) {
+        Edits trial = new Edits().putAll(standIns);
+        expressions.forEach(expression -> trial.put(expression, syntax.inside(MARK + "(operand::DOUBLE)")));
+        return bind(engine, trial.applyTo(tree));
+    }
+
+    private static Optional<Binding> bind(Engine engine, JsonNode statement) {
+        String sql = Introspection.unparse(engine, statement);
+        return Introspection.boundPlan(engine, sql)
+                .map(plan -> new Binding(
+                        BoundCast.allIn(plan), engine.columnsOf(sql, (name, type) -> type.replace("FLOAT", "DOUBLE"))));
+    }
+}

@@ -1,0 +1,72 @@
+package dev.ledgerline.rows.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A number in a statement: a literal, quoted or not, or exact arithmetic on literals.
+ *
+ * @param enclosing the expressions around it, from the innermost
+ */
+record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
+    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
+
+    static @Nullable BigDecimal parse(@Nullable String text) {
+        return text != null && NUMBER.matcher(text.strip()).matches()
+                ? new BigDecimal(text.strip()).stripTrailingZeros()
+                : null;
+    }
+
+    /** As {@code 0.1} does, although no float is exactly that. */
+    static boolean spellsAFloat(BigDecimal number) {
+        return spells(number, Float.parseFloat(number.toString()));
+    }
+
+    static boolean spellsADouble(BigDecimal number) {
+        return spells(number, Double.parseDouble(number.toString()));
+    }
+
+    boolean isFinerThanFloat() {
+        return !spellsAFloat(value);
+    }
+
+    /** Whether it spells a float that is another number, so that it must not be widened. */
+    boolean needsItsFloat() {
+        return spellsAFloat(value) && Float.parseFloat(value.toString()) != nearest();
+    }
+
+    boolean isInStatedCast() {
+        return enclosing.stream()
+                .anyMatch(each -> each.at("/type_expr/type_name").asText().matches("(?i)double|float8"));
+    }
+
+    double nearest() {
+        return Double.parseDouble(value.toString());
+    }
+
+    double floor() {
+        return excessOfNearest() > 0 ? Math.nextDown(nearest()) : nearest();
+    }
+
+    double ceiling() {
+        return excessOfNearest() < 0 ? Math.nextUp(nearest()) : nearest();
+    }
+
+    /** A double that every float compares to as it does to this number. */
+    double amongFloats() {
+        return (float) nearest() != nearest() ? nearest() : excessOfNearest() > 0 ? floor() : ceiling();
+    }
+
+    private int excessOfNearest() {
+        return Double.isFinite(nearest()) ? new BigDecimal(nearest()).compareTo(value) : value.signum();
+    }
+
+    /** Whether it is less than one unit of its last digit away, so that a tie may have been rounded either way. */
+    private static boolean spells(BigDecimal number, double nearest) {
+        return Double.isFinite(nearest)
+                && new BigDecimal(nearest).subtract(number).abs().compareTo(number.ulp()) < 0;
+    }
+}
