@@ -8,10 +8,12 @@ Fixed. Listed as field/05 and J10. Breaks W21.
 
 **Cause.** Both forms have two readings, and the reader chose the likelier.
 
-**Fix.** A row above the header that the table could store is refused, unless an empty row sets it apart as a spreadsheet's title, or `--title-rows` says so. A blank line in a file of one column needs `--empty-rows` wherever it stands. A merge that inserts nothing skips it, since both readings then give the same result.
+**Fix.** A row above the header that the table could store is refused, unless `--title-rows` says that it is a title, or two things show it: an empty row under it, and words where the first rows all have codes. A blank line in a file of one column needs `--empty-rows` wherever it stands. A merge that inserts nothing skips it, since both readings then give the same result.
 
-**Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused` and `aBlankLineAtTheEndOfTheOnlyColumnMayBeANull`; `ConditionalMergeTest.blankLinesInAListOfKeysMatterOnlyToAMergeThatInserts`.
+**Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused`, `rowsAboveAnEmptyRowAndTheHeaderAreNotDropped` and `aBlankLineAtTheEndOfTheOnlyColumnMayBeANull`; `ConditionalMergeTest.blankLinesInAListOfKeysMatterOnlyToAMergeThatInserts`.
 
-**Cost.** Such files need an option. Up to four rows of one text cell above an empty row and the header are still titles.
+**Cost.** Such files need an option. So does a spreadsheet's title above a first column of names.
+
+**Tried and failed.** At first the empty row alone made a title, so `A17,` above it was still dropped.
 
 **Not chosen.** Looking whether the file is sorted: a sort by any other column also moves rows with empty cells to the top.

@@ -59,12 +59,18 @@ final class TextFlags {
     private int titleRows;
 
     @Option(
+            names = "--total-rows",
+            paramLabel = "ACTION",
+            description = "For CSV rows that sum up the rows above: skip or keep them.")
+    private CsvOptions.Doubtful totalRows = CsvOptions.DEFAULTS.totalRows();
+
+    @Option(
             names = "--stored-types",
             description = "Read Parquet's durations and extension types as the bare numbers or bytes that they store.")
     private boolean storedTypes;
 
     TextOptions options() {
-        CsvOptions csv = new CsvOptions(quotes, emptyRows, repeatedHeaders, titleRows);
+        CsvOptions csv = new CsvOptions(quotes, emptyRows, repeatedHeaders, titleRows, totalRows);
         return new TextOptions(
                 encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, csv, storedTypes);
     }

@@ -31,7 +31,7 @@ final class CsvFile extends TextFile {
     /** Whether the last reading found titles and no separator in any, so that the first may name the only column. */
     boolean mayBeOneColumn;
 
-    /** Whether they are comments, or an empty row sets them apart from the header. */
+    /** Whether they are comments, or a row of separators sets them apart. A blank line could be a null. */
     boolean hasMarkedTitles;
 
     /**
@@ -56,21 +56,36 @@ final class CsvFile extends TextFile {
 
     private void skipTitles(CsvReader rows) throws IOException {
         CsvHeader header = new CsvHeader(layout().header(), find, options);
-        List<List<@Nullable String>> above = sample(separator()).subList(0, layout().headerRow());
+        List<List<@Nullable String>> sample = sample(separator());
+        List<List<@Nullable String>> above = sample.subList(0, layout().headerRow());
+        List<List<@Nullable String>> below = sample.stream()
+                .skip(above.size() + 1L)
+                .filter(row -> CsvLayout.filled(row) > 0 && !header.isLike(row) && TotalRows.labelIn(row) < 0)
+                .toList();
+        boolean holdsCodes = !below.isEmpty() && below.stream().allMatch(CsvFile::startsWithCode);
         List<Long> filled = above.stream().map(CsvLayout::filled).toList();
         titleRows = filled.size() - Collections.frequency(filled, 0L);
         int titles = 0;
         for (int i = 0; i < above.size(); i++) {
             next(rows);
             if (filled.get(i) > 0 && ++titles > options.csv().titleRows()) {
-                header.requireTitle(rows.cells(), i < filled.lastIndexOf(0L), titleRows);
+                boolean isUnlikeData = holdsCodes && !startsWithCode(above.get(i));
+                header.requireTitle(rows.cells(), isUnlikeData && i < filled.lastIndexOf(0L), titleRows);
             }
         }
         mayBeOneColumn = titleRows > options.csv().titleRows()
                 && above.stream().allMatch(row -> row.size() == 1 || CsvLayout.filled(row) == 0);
-        hasMarkedTitles = filled.lastIndexOf(0L) == filled.size() - 1
-                || above.stream().allMatch(row -> COMMENT.matcher(String.valueOf(row.get(0)))
-                        .lookingAt());
+        hasMarkedTitles = above.stream().anyMatch(row -> row.size() > 1)
+                || above.stream()
+                        .allMatch(row -> row.get(0) == null
+                                || COMMENT.matcher(row.get(0)).lookingAt());
+    }
+
+    private static boolean startsWithCode(List<@Nullable String> row) {
+        String cell = row.get(0);
+        return cell != null
+                && cell.chars().anyMatch(Character::isDigit)
+                && cell.strip().chars().noneMatch(Character::isWhitespace);
     }
 
     private boolean next(CsvReader rows) throws IOException {
@@ -127,9 +142,12 @@ final class CsvFile extends TextFile {
         private final int[] columns;
         private final boolean mayBeQuerys;
         private final Doubtful emptyRows;
+        private final long headerLine = line;
 
         /** What {@code ""} stands for. A writer that quotes everything quotes missing values too. */
         private final Cells.Blank quotedBlank;
+
+        private @Nullable Set<Long> linesOfTotals;
 
         /** @param rows at the header */
         Body(CsvReader rows, Cells cells) throws IOException {
@@ -178,7 +196,7 @@ final class CsvFile extends TextFile {
                     strays.see(rows);
                 }
                 List<@Nullable String> row = rows.cells();
-                if (isEmpty(row) ? keepsEmpty(row) : isData(row)) {
+                if (isEmpty(row) ? keepsEmpty(row) : isData(row) && !skipsAsTotal(row)) {
                     pass(row);
                 } else if (row.size() > 1 || columns.length == 1) {
                     skippedRows++;
@@ -226,6 +244,31 @@ final class CsvFile extends TextFile {
             Doubtful chosen = options.csv().repeatedHeaders();
             boolean isSetApart = chosen == Doubtful.REFUSE && mayBeQuerys && spelling.spells(row, rows.quoted(), true);
             return !header.isRepeatedBy(row, rows.startsWithMark(), isSetApart ? Doubtful.KEEP : chosen);
+        }
+
+        private boolean skipsAsTotal(List<@Nullable String> row) throws IOException {
+            Doubtful chosen = options.csv().totalRows();
+            int label = chosen == Doubtful.KEEP ? -1 : TotalRows.labelIn(row);
+            if (label < 0
+                    || (chosen == Doubtful.REFUSE
+                            && mayBeQuerys
+                            && separator() == ','
+                            && rows.quoted().get(label))) {
+                return false;
+            }
+            if (linesOfTotals == null) {
+                try (CsvReader all = open(separator(), layout().isPadded())) {
+                    linesOfTotals = TotalRows.linesIn(all, headerLine);
+                } catch (BadValue reportedWithItsLineLater) {
+                    linesOfTotals = Set.of();
+                }
+            }
+            if (chosen == Doubtful.REFUSE && linesOfTotals.contains(line)) {
+                throw BadValue.of(
+                        String.valueOf(row.get(label)),
+                        "seems to sum up the rows above it. Pass --total-rows skip, or --total-rows keep if the row is data.");
+            }
+            return linesOfTotals.contains(line);
         }
 
         private int[] columns(List<@Nullable String> names) {

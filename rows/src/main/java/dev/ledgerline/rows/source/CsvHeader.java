@@ -42,7 +42,7 @@ final class CsvHeader {
     /**
      * Refuses a row above the header that may be data, as after sorting a file or joining two.
      *
-     * @param isSetApart whether an empty row lies between it and the header
+     * @param isSetApart whether it is unlike the values below, and an empty row lies between it and the header
      * @param titles how many rows with text lie above the header
      */
     void requireTitle(List<@Nullable String> row, boolean isSetApart, int titles) {

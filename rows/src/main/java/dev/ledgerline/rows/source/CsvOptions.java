@@ -6,17 +6,19 @@ package dev.ledgerline.rows.source;
  * @param emptyRows for a row without any value: a spreadsheet's padding, or a program's row of nulls
  * @param repeatedHeaders for a row that reads like the header, and that the table's columns could hold
  * @param titleRows how many rows with text above the header are titles, even if the table could hold them
+ * @param totalRows for a row that is labelled as a total, and holds a sum of the rows above
  */
-public record CsvOptions(Quotes quotes, Doubtful emptyRows, Doubtful repeatedHeaders, int titleRows) {
+public record CsvOptions(
+        Quotes quotes, Doubtful emptyRows, Doubtful repeatedHeaders, int titleRows, Doubtful totalRows) {
     public static final CsvOptions DEFAULTS = new CsvOptions(Quotes.AUTO, Doubtful.REFUSE, Doubtful.REFUSE);
 
     public CsvOptions(Quotes quotes, Doubtful emptyRows, Doubtful repeatedHeaders) {
-        this(quotes, emptyRows, repeatedHeaders, 0);
+        this(quotes, emptyRows, repeatedHeaders, 0, Doubtful.REFUSE);
     }
 
     /** For a reader to which a row of nulls makes no difference. */
     public CsvOptions skippingEmptyRows() {
-        return new CsvOptions(quotes, Doubtful.SKIP, repeatedHeaders, titleRows);
+        return new CsvOptions(quotes, Doubtful.SKIP, repeatedHeaders, titleRows, totalRows);
     }
 
     /** What a quotation mark at the start of a cell means. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How {@code query} spells CSV under some names. It quotes only what needs it, so that a needless pair of quotes, which
  * other readers drop, can tell {@code append} that a row is data. Such a pair stands around the last name if a row has
- * only nulls, and around the first cell of a row that reads like the header.
+ * only nulls, and around the first cell of a row that reads like the header, and a label such as "Total".
  */
 public final class CsvSpelling {
     private static final String NEEDS_QUOTES = "^[\\s\\p{Z}\\x0B\\x1C-\\x1F]*\\z|^\\x{FEFF}|[\",\\r\\n]";
@@ -21,6 +21,7 @@ public final class CsvSpelling {
     private static final int NONE = -1;
 
     private final List<? extends @Nullable String> names;
+    private final Pattern nameNeedsQuotes;
     private final Pattern needsQuotes;
 
     /** The positions of the names that need no quotes. */
@@ -28,7 +29,8 @@ public final class CsvSpelling {
 
     public CsvSpelling(List<? extends @Nullable String> names) {
         this.names = names;
-        needsQuotes = Pattern.compile(names.size() == 1 ? NEEDS_QUOTES_ALONE : NEEDS_QUOTES);
+        nameNeedsQuotes = Pattern.compile(names.size() == 1 ? NEEDS_QUOTES_ALONE : NEEDS_QUOTES);
+        needsQuotes = names.size() == 1 ? nameNeedsQuotes : Pattern.compile(NEEDS_QUOTES + "|" + TotalRows.LABEL);
         bare = IntStream.range(0, names.size())
                 .filter(i -> names.get(i) != null && !nameNeedsQuotes(names.get(i)))
                 .toArray();
@@ -74,7 +76,7 @@ public final class CsvSpelling {
 
     /** Bare, the spaces at its ends would pass for padding. */
     private boolean nameNeedsQuotes(@Nullable String name) {
-        return name != null && (needsQuotes(name) || !name.equals(name.strip()));
+        return name != null && (nameNeedsQuotes.matcher(name).find() || !name.equals(name.strip()));
     }
 
     private boolean needsQuotes(@Nullable String cell) {

@@ -81,6 +81,8 @@ class CsvRoundTripTest {
             a long              | (1), (NULL), (2), (NULL)
             a string; b date    | (NULL, NULL), ('x', DATE '2026-12-01'), (NULL, NULL), ('', NULL)
             a string; b boolean | ('a', NULL), (NULL, NULL), ('b', true)
+            a string; b long    | ('x', 1), ('y', 2), ('Total', 3)
+            a string; b long    | (concat(chr(65279), 'x'), 1), (chr(65279), 2)
             1 long              | (1), (2)
             a string; 2026 long | ('a', 2026)
             """)

@@ -171,7 +171,7 @@ class SourceTest {
         assertThatThrownBy(() -> Source.schemaOf(engine, List.of(headless), TextOptions.DEFAULTS, Map.of()))
                 .hasMessageContaining("Add a header");
         assertThatThrownBy(() -> Source.schemaOf(engine, List.of(totals), TextOptions.DEFAULTS, Map.of()))
-                .hasMessageContaining("'Total' is text");
+                .hasMessageContaining("line 4: 'Total' seems to sum up");
         assertThat(Source.schemaOf(engine, List.of(dates), TextOptions.DEFAULTS, Map.of("DAY", Primitive.STRING)))
                 .isEqualTo(Schemas.fields("id long; day string"));
     }

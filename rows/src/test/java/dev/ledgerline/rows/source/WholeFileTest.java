@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
@@ -274,7 +273,8 @@ class WholeFileTest {
                 "name~~Doe, Jane~Roe, Ann",
                 "tags~red~a|b~c|d",
                 "x~A;true~B;false",
-                "dock~OSL;unknown~HAM;12~RIX;7"
+                "dock~OSL;unknown~HAM;12~RIX;7",
+                "dock~~OSL;unknown~HAM;12~RIX;7"
             })
     void aNewTablesOnlyColumnIsNotTakenForATitle(String text) {
         assertThatThrownBy(() -> namesIn(text, Map.of())).hasMessageContaining("or the name of the only column");
@@ -282,7 +282,7 @@ class WholeFileTest {
 
     @Test
     void aNewTablesTitleIsSkippedWhereTheHeaderIsEvident() throws IOException {
-        assertThat(namesIn("Shipments~~a;b~x;1", Map.of())).containsExactly("a", "b");
+        assertThat(namesIn("Shipments~;~a;b~x;1", Map.of())).containsExactly("a", "b");
         assertThat(namesIn("sep=;~a;b~x;1", Map.of())).containsExactly("a", "b");
         assertThat(namesIn("# Shipments~a;b~x;1", Map.of())).containsExactly("a", "b");
         assertThat(namesIn("Shipments;~a;b~x;y", Map.of())).containsExactly("a", "b");
@@ -338,8 +338,8 @@ class WholeFileTest {
 
     @Test
     void statedTitlesAreSkippedAndNeverNameANewTablesColumns() throws IOException {
-        TextOptions oneTitle =
-                TextOptions.DEFAULTS.withCsv(new CsvOptions(Quotes.AUTO, Doubtful.REFUSE, Doubtful.REFUSE, 1));
+        TextOptions oneTitle = TextOptions.DEFAULTS.withCsv(
+                new CsvOptions(Quotes.AUTO, Doubtful.REFUSE, Doubtful.REFUSE, 1, Doubtful.REFUSE));
 
         assertThat(read("a string; b string", file("Report,May~a,b~x,y"), oneTitle))
                 .containsExactly("(x, y)");
@@ -350,15 +350,47 @@ class WholeFileTest {
                 .hasMessageContaining("it may be a title");
     }
 
-    @Test
-    @KnownBug(value = "rows-taken-for-titles-and-padding", failsWith = "code to raise a throwable")
-    void rowsAboveAnEmptyRowAndTheHeaderAreNotDropped() {
-        assertThatThrownBy(() -> read("a string; b string", file("A17,~,~a,b~d31,late"), TextOptions.DEFAULTS))
-                .hasMessageContaining("above the header");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"A17,~,~a,b~d31,late", "New York,~~a,b~Oslo,late", "Report,~A17,~,~a,b~d31,late", "Oslo,~,~a,b"})
+    void rowsAboveAnEmptyRowAndTheHeaderAreNotDropped(String text) {
+        assertThatThrownBy(() -> read("a string; b string", file(text), TextOptions.DEFAULTS))
+                .hasMessageContainingAll("above the header", "--title-rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a,b,c~x,1.5,~y,2.25,~Total,3.75,",
+                "a;b;c~x;1.200,5;1~y;-0,25;2~Summe:;1.200,25;~~",
+                "a,b,c~x,0.33,~y,0.33,~Grand total,0.67,",
+                "c,a,b~1,x,1~2,y,4~,TOTAL,5",
+                "a,b,c~x,1,~x Total,1,~y,4,~y Total,4,~Total (2 rows),5,"
+            })
+    void aRowOfTotalsIsSkippedOrKeptOnlyOnRequest(String text) throws IOException {
+        String columns = "a string; b double; c long";
+
+        assertThatThrownBy(() -> read(columns, file(text), TextOptions.DEFAULTS))
+                .hasMessageContainingAll("--total-rows skip", "--total-rows keep");
+        assertThatThrownBy(() -> namesIn(text, Map.of())).hasMessageContaining("--total-rows skip");
+        assertThat(read(columns, file(text), doubtful(Doubtful.SKIP))).hasSize(2);
+        assertThat(read(columns, file(text), doubtful(Doubtful.KEEP))).hasSizeGreaterThan(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a,b,c~Esso,1,~Shell,2,~Total,4,",
+                "a,b,c~Esso,1,~Shell,2,~Total,3,Paris",
+                "a,b,c~x,0,~y,0,~Total,0,"
+            })
+    void aRowThatIsOnlyNamedTotalIsData(String text) throws IOException {
+        assertThat(read("a string; b long; c string", file(text), TextOptions.DEFAULTS))
+                .hasSize(3);
     }
 
     private static TextOptions doubtful(Doubtful action) {
-        return TextOptions.DEFAULTS.withCsv(new CsvOptions(Quotes.AUTO, action, action));
+        return TextOptions.DEFAULTS.withCsv(new CsvOptions(Quotes.AUTO, action, action, 0, action));
     }
 
     private List<String> namesIn(String text, Map<String, DataType> types) throws IOException {

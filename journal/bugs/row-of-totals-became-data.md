@@ -1,0 +1,17 @@
+# A row of totals was appended as data
+
+Fixed. Breaks W21.
+
+**Found by** the author, with files saved as spreadsheets save them.
+
+**How it showed.** `Total,3.75` under the last row became a row, so every sum doubled.
+
+**Cause.** If the label stands in a column of text, the row fits the table.
+
+**Fix.** A row is refused if its only words are a label such as "Total" or "Summe", and one of its numbers is the sum of that column, from the top or from the last such row. `--total-rows` decides. `query` quotes such labels, so its CSV still loads back whole.
+
+**Test.** `WholeFileTest.aRowOfTotalsIsSkippedOrKeptOnlyOnRequest` and `aRowThatIsOnlyNamedTotalIsData`; `CsvRoundTripTest.soDoOtherTypes`.
+
+**Cost.** A file with such a label is read once more.
+
+**Not chosen.** The label alone would refuse a company named Total, and the sum alone the third row of 1, 2, 3. So a sum without a known label is data.
