@@ -13,6 +13,7 @@ Without a commit, the coordinator had nothing to check.
 **Fix.** `StatedOptions` resolves each mention that has options by itself, before Spark does. A write's options reach the table behind a view. A read's are refused on a view.
 A frame's `insertInto` loses its options before there is a plan, so it is refused for a view. The connector checks an empty statement's `readVersion` itself.
 
-**Test.** `StatedOptionsTest`. Spark 4.1.4, which the tests run on, keeps a target's options by itself, so that case was seen to fail only on PySpark 4.1.2.
+**Test.** `StatedOptionsTest`. Spark 4.1.4, which the tests run on, keeps a target's options by itself, so that case loses rows only on PySpark 4.1.2.
+`aTargetHasItsOptionsBeforeSparkResolvesAnyName` checks the rule's own work, and fails without it on 4.1.4 too.
 
 **Cost.** `insertInto` on a view must become `writeTo`, or name the table. Another catalog's table is loaded again if its mention has options.

@@ -10,6 +10,6 @@ Fixed. It came with [another fix](spark-staged-rows-lost-an-append.md), and was 
 
 **Fix.** The check of a condition begins where its last one ended. If there are still too many stretches, it compares the matching files at both ends.
 
-**Test.** `CopiesTest.anOldReadDoesNotStopLoadsOfPartitionsThatNobodyElseWrites`.
+**Test.** `CopiesTest.anOldReadDoesNotStopLoadsOfPartitionsThatNobodyElseWrites`, which fails with the fix taken out. Another program fills its source after the read, since an older source is no longer suspected.
 
 **Cost.** A read keeps up to 1,000 conditions. The first load of a partition is still refused if others have written and the read's version has expired, or the columns have changed since.

@@ -1,6 +1,6 @@
 # An overwrite from staged rows removed another writer's append
 
-Fixed. It had been listed as a limit.
+Fixed for the application's own copies. It had been listed as a limit.
 
 **Found by** the author, and shown by an independent model tester.
 
@@ -12,7 +12,16 @@ Fixed. It had been listed as a limit.
 rows are, against other writers' commits. A copy can also be moved, or made by pandas. So if an overwrite or a `BY SOURCE` clause takes stored rows of unknown origin, every read of the application counts.
 Treating a copy as a checkpoint was dropped: a staging table that is emptied and filled again would have stopped a lone loop.
 
+A copy by time travel counts from the version that was the newest when it was read, so it can still undo a bad load on purpose. A stream's counts from the version that the stream has reached, wherever it writes.
+
+Counting every unknown source stopped jobs that export a table and reload it from elsewhere. `UnrelatedPlaces` now exempts files and tables that were last written before the application first read the target,
+and those that it has filled anew from such sources alone.
+
 **Test.** `CopiesTest`. `TwinJobsTest.aCopyInFilesUndoesABadLoad` made the very calls of this bug on purpose. It now expects `conflict`, and then its old result with `readVersion = none`.
 
-**Cost.** An application that has read a table, and overwrites it from unrelated files after another's write, must say `readVersion = none`.
-Only a stated `readVersion` ties a copy that another application made, or one made by time travel or by a stream, to its version. `TwinJobsTest.aCopyByTimeTravelUndoesNoAppendUnasked` shows that, and is expected to fail.
+**Cost.** An application that has read a table, and overwrites it after another's write from unrelated rows that were stored after that read, must say `readVersion = none`. In a remote store, files count as 15 minutes newer than their dates.
+A driver's clock that is ahead can hide a copy that another program has moved. Time travel makes one more request.
+
+**What stays open.** Only a stated `readVersion` guards a copy that another application or program made. `CopiesTest.aCopyByAnotherProgramUndoesNoAppendUnasked` is expected to fail.
+Such a job has the same files, plan and log as a first load from a supplier's files. Two ways were worked out and dropped. Refusing files that are older than the target's last commit stops nearly every load of a table that has appenders.
+A mark beside the copy would be written into the user's folders after the write has returned, and would miss every copy that Spark did not make.

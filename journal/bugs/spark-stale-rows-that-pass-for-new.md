@@ -1,7 +1,15 @@
 # Some stale Spark rows still pass for new ones
 
-Fixed by [the transaction rule](../spark-transactions.md) for cases 2 to 8, whose twins are refused until they say `readVersion = none`. Case 1 is two transactions, and is guarded by
-a stated `readVersion`. `StaleRowsTest` has all eight. Near E4 and E3. What follows is how things stood before there was such a way out.
+Fixed by [the transaction rule](../spark-transactions.md) for cases 2 to 8, whose twins are refused until they say `readVersion = none`. Case 1 is [guarded too](spark-staged-rows-lost-an-append.md),
+if one application does both steps. `StaleRowsTest` has all eight. Near E4 and E3.
+
+**What stays open.** Without a `readVersion`, these count as plain values, and can undo a later write:
+
+- Collected values that the program puts into a statement as literals, as in `INSERT OVERWRITE … VALUES` or `SET n = 8`, but for a `NOT IN` list. `CopiesTest.norDoRowsThatWentThroughLiterals` is expected to fail.
+  The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.whatCannotBeLostStopsNoOverwrite` and `aSelectStopsNoStatementWithPlainValues` require to run.
+- Rows that were collected by time travel, or were collected or copied from a batch read of the change feed. The program has named their versions.
+
+What follows is how things stood before there was such a way out.
 
 **Found by** the authors of the guard, by reading.
 

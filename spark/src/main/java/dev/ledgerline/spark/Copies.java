@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /** Where this application has written rows that it read from one table: to files, or to other tables. Thread-safe. */
@@ -42,6 +43,13 @@ final class Copies {
         copies.removeIf(copy -> copy.state != State.OPEN && copy.place.equals(place));
         copies.replaceAll(copy -> copy.moved(State.REFUSED, State.SUPERSEDED));
         add(place, look, State.OPEN);
+    }
+
+    /** A stream's rows may be anywhere, and it has only one position. */
+    synchronized void streamed(UUID query, Look reached) {
+        Source.Stored sink = new Source.Stored("stream " + query);
+        copies.removeIf(copy -> copy.place.equals(sink));
+        add(sink, reached, State.OPEN);
     }
 
     /** What was at {@code from} has been written to another place. */

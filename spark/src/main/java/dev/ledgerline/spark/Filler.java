@@ -29,11 +29,37 @@ record Filler(TableRef table, List<String> notes) {
         }
     }
 
-    /** Looks only once it has left, so that of two which fail at once, one finds nobody. */
+    /** Whether a statement that failed may be about to drop the table, without having seen this one. */
+    boolean cameTooLate() {
+        try {
+            return new TableStore(table).isNoted(signOfDrop());
+        } catch (LedgerlineException e) {
+            LOG.warn("Could not tell whether another statement is dropping {}: {}", table.name(), e.detail());
+            return false;
+        }
+    }
+
+    private String signOfDrop() {
+        return table.id() + "-dropping";
+    }
+
+    /**
+     * Looks only once it has left, so that of two which fail at once, one finds nobody. It looks again once it has announced
+     * the drop, so that it and a newcomer cannot both miss each other.
+     */
     boolean leaveAsLast() {
         leave();
         try {
-            return !new TableStore(table).isNoted(table.id());
+            TableStore store = new TableStore(table);
+            if (store.isNoted(table.id())) {
+                return false;
+            }
+            List<String> announcement = store.note(List.of(signOfDrop()));
+            boolean isLast = !store.isNoted(table.id());
+            if (!isLast) {
+                store.withdraw(announcement);
+            }
+            return isLast;
         } catch (LedgerlineException e) {
             LOG.warn("Could not tell whether another statement is filling {}: {}", table.name(), e.detail());
             return true;

@@ -8,6 +8,7 @@ import dev.ledgerline.client.TableClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
@@ -21,6 +22,7 @@ import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
 import org.apache.spark.sql.connector.catalog.TableWritePrivilege;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of one Ledgerline cluster, as a Spark catalog.
@@ -31,6 +33,9 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * </pre>
  */
 public final class LedgerlineCatalog implements StagingTableCatalog {
+    /** Each but the last has met a twin statement that failed just then. */
+    private static final int ATTEMPTS = 8;
+
     private String name = "";
     private Cluster cluster = new Cluster("", null);
 
@@ -105,20 +110,17 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public Table loadTable(Identifier table, String version) {
         if (At.isTag(version)) {
-            return load(table, At.tag(version), LedgerlineTable.Purpose.TIME_TRAVEL);
+            return travel(table, At.tag(version));
         } else if (!version.matches("[0-9]{1,18}")) {
             throw LedgerlineException.badRequest(
                     "VERSION AS OF takes a version's number or tag, not '" + version + "'.");
         }
-        return load(table, At.version(Long.parseLong(version)), LedgerlineTable.Purpose.TIME_TRAVEL);
+        return travel(table, At.version(Long.parseLong(version)));
     }
 
     @Override
     public Table loadTable(Identifier table, long micros) {
-        return load(
-                table,
-                At.timestamp(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)),
-                LedgerlineTable.Purpose.TIME_TRAVEL);
+        return travel(table, At.timestamp(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)));
     }
 
     /** A table that awaits the rows of its CREATE TABLE AS does not exist yet, but can be dropped. */
@@ -141,6 +143,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         return new LedgerlineTable(cluster, table.name(), client(table).describe(at), purpose);
     }
 
+    private LedgerlineTable travel(Identifier table, At at) {
+        LedgerlineTable earlier = load(table, at, LedgerlineTable.Purpose.TIME_TRAVEL);
+        return earlier.chosenAt(earlier.ref().client().describe().version());
+    }
+
     private TableClient client(Identifier table) {
         if (table.namespace().length > 0) {
             throw LedgerlineException.notFound(
@@ -158,7 +165,15 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public StagedTable stageCreate(Identifier table, TableInfo info)
             throws TableAlreadyExistsException, NoSuchNamespaceException {
-        return new Staged.Creation(create(table, info, true));
+        for (int attempt = 1; ; attempt++) {
+            LedgerlineTable created = create(table, info, true);
+            Filler filler = Filler.join(created.ref());
+            Staged staged = new Staged.Creation(created, filler);
+            if (attempt == ATTEMPTS || !filler.cameTooLate()) {
+                return staged;
+            }
+            staged.abortStagedChanges();
+        }
     }
 
     /** A catalog that stages nothing has its table dropped by Spark, before the new rows are even read. */
@@ -185,9 +200,20 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         requireNone(table.namespace());
         Schemas.requireUnpadded(info.schema());
         TableDefinition definition = Definitions.of(info);
-        while (true) {
-            boolean isNew = createIfAbsent(table.name(), definition, toFill);
-            var found = client(table).describe();
+        for (int attempt = 1; ; attempt++) {
+            LedgerlineException conflict = tryCreate(table.name(), definition, toFill);
+            boolean isNew = conflict == null;
+            dev.ledgerline.api.TableInfo found;
+            try {
+                found = client(table).describe();
+            } catch (LedgerlineException e) {
+                if (e.code() != ErrorCode.NOT_FOUND) {
+                    throw e;
+                } else if (attempt >= ATTEMPTS) {
+                    throw Objects.requireNonNullElse(conflict, e);
+                }
+                continue;
+            }
             // Another statement may have taken even a new table's place by now.
             boolean isSame = found.definition().equals(definition);
             if (toFill ? isSame && (isNew || found.awaitsRows()) : isNew) {
@@ -199,17 +225,18 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         }
     }
 
-    private boolean createIfAbsent(String table, TableDefinition definition, boolean toFill) {
+    /** Returns the conflict if the name is not free. */
+    private @Nullable LedgerlineException tryCreate(String table, TableDefinition definition, boolean toFill) {
         try {
             if (toFill) {
                 cluster.client().createToFill(table, definition);
             } else {
                 cluster.client().create(table, definition);
             }
-            return true;
+            return null;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.CONFLICT) {
-                return false;
+                return e;
             }
             throw e;
         }

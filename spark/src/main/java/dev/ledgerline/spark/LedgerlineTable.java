@@ -47,11 +47,14 @@ final class LedgerlineTable
     private final Layout layoutInPlans;
     private final TableDefinition definition;
     private final Instant loadedAt = Instant.now();
+    private final Instant committedAt;
     private final boolean isMoved;
     private final @Nullable String keys;
     private volatile @Nullable InsertOnlyMerge insertOnlyMerge;
     private volatile Purpose purpose;
     private volatile boolean isWritten;
+    private volatile boolean isStreamChecked;
+    private volatile long newestAtLoad;
 
     LedgerlineTable(Cluster cluster, String name, TableInfo info, Purpose purpose) {
         this.ref = new TableRef(
@@ -65,6 +68,7 @@ final class LedgerlineTable
         this.layout = Layout.of(info);
         this.layoutInPlans = layout;
         this.definition = info.definition();
+        this.committedAt = info.time();
         this.isMoved = false;
         this.keys = null;
         this.purpose = purpose;
@@ -76,6 +80,7 @@ final class LedgerlineTable
         this.layoutInPlans = layoutInPlans;
         this.keys = keys;
         this.definition = loaded.definition;
+        this.committedAt = loadedAt;
         this.isMoved = true;
         this.purpose = loaded.purpose;
     }
@@ -115,6 +120,22 @@ final class LedgerlineTable
     /** The columns that a plan at its version may test. */
     Layout layoutInPlans() {
         return layoutInPlans;
+    }
+
+    /** For time travel. */
+    LedgerlineTable chosenAt(long newestVersion) {
+        newestAtLoad = newestVersion;
+        return this;
+    }
+
+    /** A program that names a version leaves out on purpose what had come since, but not what comes afterwards. */
+    TableRef asKnownToProgram() {
+        return ref.at(Math.max(ref.version(), newestAtLoad));
+    }
+
+    /** No earlier than its version was made. */
+    Instant committedAt() {
+        return committedAt;
     }
 
     Instant loadedAt() {
@@ -185,8 +206,10 @@ final class LedgerlineTable
         return ref.hashCode();
     }
 
+    /** This is all that a stream's own thread asks of its sink before it cuts a batch. */
     @Override
     public Column[] columns() {
+        isStreamChecked = isStreamChecked || MicroBatch.checkStartOfStream(this);
         return CatalogV2Util.structTypeToV2Columns(layout.schema());
     }
 

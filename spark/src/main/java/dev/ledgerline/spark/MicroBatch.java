@@ -18,6 +18,7 @@ import java.util.StringJoiner;
 import java.util.UUID;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.streaming.checkpointing.OffsetSeq;
+import org.apache.spark.sql.execution.streaming.runtime.QueryExecutionThread;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
@@ -43,7 +44,42 @@ record MicroBatch(LedgerlineTable table, String app, long epoch, Instant cutAt, 
         Instant cutAt = batch.metadata().isEmpty()
                 ? Instant.now()
                 : Instant.ofEpochMilli(batch.metadata().get().batchTimestampMs());
-        return new MicroBatch(table, "spark-" + queryId, epoch, cutAt, fingerprintOf(batch));
+        return new MicroBatch(table, appOf(queryId), epoch, cutAt, fingerprintOf(batch));
+    }
+
+    private static String appOf(String queryId) {
+        return "spark-" + queryId;
+    }
+
+    /**
+     * If this is the thread of a stream into {@code table}, stops it before Spark gives new rows a number that the table has.
+     * Once the checkpoint holds such a batch, only a fingerprint or a clock can tell it from a replay.
+     *
+     * @return false if it is not
+     */
+    static boolean checkStartOfStream(LedgerlineTable table) {
+        if (!(Thread.currentThread() instanceof QueryExecutionThread)) {
+            return false;
+        }
+        for (StreamExecution query :
+                SparkSession.active().sharedState().activeStreamingQueries().values()) {
+            if (table.isItself(query.sink())) {
+                Option<Object> cut = query.offsetLog().getLatestBatchId();
+                long next = cut.isEmpty() ? 0 : (Long) cut.get() + 1;
+                String app = appOf(query.id().toString());
+                TableInfo newest = table.ref().client().describe();
+                long last = newest.epochs().getOrDefault(app, -1L);
+                if (last >= next) {
+                    throw LedgerlineException.conflict(
+                            ("The next batch of %s would be %d, and the table has its batch %d. Its checkpoint was set back, or another stream has a copy of it. Nothing was committed."
+                                            + " Go on from the newest checkpoint, or restore the table to a version with an epoch below %2$d ('describe --json').")
+                                    .formatted(app, next, last),
+                            newest.version());
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The offsets of a source of files only count its batches, so the time at which this one was cut counts too. */

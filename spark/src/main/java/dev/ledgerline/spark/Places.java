@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.fs.Path;
@@ -19,6 +20,7 @@ import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /** Finds the folders and tables that a plan reads and writes. */
@@ -37,6 +39,35 @@ final class Places {
             return List.of(of(read.table()));
         }
         return leaf instanceof HiveTableRelation ? List.of(Source.Stored.UNKNOWN) : List.of();
+    }
+
+    /** When the rows of a leaf that {@link #readBy} knows were stored at the latest, in milliseconds. */
+    static long lastWritten(LogicalPlan leaf) {
+        if (leaf instanceof DataSourceV2Relation read && read.table() instanceof LedgerlineTable table) {
+            return table.committedAt().toEpochMilli();
+        } else if (leaf instanceof LogicalRelation read
+                && read.relation() instanceof HadoopFsRelation files
+                && files.location() instanceof PartitioningAwareFileIndex index) {
+            return Trees.list(index.allFiles()).stream()
+                    .mapToLong(file -> file.getModificationTime() > 0
+                            ? file.getModificationTime()
+                                    + leewayOf(file.getPath()).toMillis()
+                            : Long.MAX_VALUE)
+                    .max()
+                    .orElse(Long.MAX_VALUE);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    static boolean isTimeTravel(LogicalPlan leaf) {
+        return leaf instanceof DataSourceV2Relation read
+                && read.table() instanceof LedgerlineTable table
+                && table.ref().isTimeTravel();
+    }
+
+    /** A remote store has a clock of its own. S3 refuses a client whose clock is further off than this. */
+    private static Duration leewayOf(Path file) {
+        return "file".equals(file.toUri().getScheme()) ? Duration.ZERO : Duration.ofMinutes(15);
     }
 
     static Optional<Destination> writtenBy(LogicalPlan command) {

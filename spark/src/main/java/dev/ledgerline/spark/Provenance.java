@@ -43,6 +43,7 @@ import org.apache.spark.sql.execution.datasources.FileScanRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
@@ -94,6 +95,7 @@ final class Provenance extends SparkListener {
         TableRef table = files.table();
         TableMemory memory = memory(table);
         if (table.isTimeTravel()) {
+            memory.expectCopies();
             return;
         }
         of(SparkSession.active().sparkContext()).caches.watch(SparkSession.active());
@@ -105,7 +107,7 @@ final class Provenance extends SparkListener {
                 SparkSession.active().sparkContext().newRddId());
         if (RunningStatement.isNoneOrABatch()) {
             for (Source.Way way : Source.Way.values()) {
-                memory.add(Look.unannounced(way, table.version(), files.where(), columns));
+                memory.add(Look.unannounced(way, table.version(), files.where(), columns), System.currentTimeMillis());
             }
         }
     }
@@ -117,7 +119,7 @@ final class Provenance extends SparkListener {
     /** With every read that has ended. */
     static TableMemory memoryUpToNow(TableRef table) {
         TableMemory memory = memory(table);
-        if (memory.isScanned()) {
+        if (memory.mayHaveCopies()) {
             catchUp(SparkSession.active().sparkContext());
         }
         return memory;
@@ -165,7 +167,7 @@ final class Provenance extends SparkListener {
         return Trees.nodes(query.normalized(), LogicalPlan.class).stream().anyMatch(Provenance::isRdd);
     }
 
-    private static boolean isRdd(LogicalPlan step) {
+    static boolean isRdd(LogicalPlan step) {
         return step instanceof LogicalRDD || step instanceof ExternalRDD;
     }
 
@@ -189,7 +191,7 @@ final class Provenance extends SparkListener {
         for (LeafNode leaf : leaves) {
             sources.addAll(Places.readBy((LogicalPlan) leaf));
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
-                sources.add(table.ref());
+                sources.add(table.ref().isTimeTravel() ? new Source.TimeTravel(table.asKnownToProgram()) : table.ref());
             } else if (leaf instanceof LogicalRDD rows) {
                 addSources(madeAt(leaf), rows.rdd(), sources);
             } else if (leaf instanceof ExternalRDD<?> objects) {
@@ -251,7 +253,8 @@ final class Provenance extends SparkListener {
     }
 
     private boolean isNoted(RDD<?> rdd) {
-        return !sourcesByRdd.getOrDefault(rdd.id(), Set.of()).stream().allMatch(Source.Stored.class::isInstance);
+        return !sourcesByRdd.getOrDefault(rdd.id(), Set.of()).stream()
+                .allMatch(source -> source instanceof Source.Stored || source instanceof Source.TimeTravel);
     }
 
     @Override
@@ -268,7 +271,7 @@ final class Provenance extends SparkListener {
             lastJobByExecution.put(execution, rdds);
         }
         if (execution == null || isRddJobInBatch(execution, properties, rdds)) {
-            lookThrough(rdds);
+            lookThrough(rdds, job.time());
         }
     }
 
@@ -291,7 +294,7 @@ final class Provenance extends SparkListener {
     }
 
     /** A job outside any query can hand over what a checkpoint or a cache holds, and plans no scan for that. */
-    private void lookThrough(List<RDDInfo> job) {
+    private void lookThrough(List<RDDInfo> job, long beganMillis) {
         Set<Source> sources = new HashSet<>();
         for (RDDInfo rdd : job) {
             sources.addAll(sourcesByRdd.getOrDefault(rdd.id(), Set.of()));
@@ -304,7 +307,7 @@ final class Provenance extends SparkListener {
         for (Source source : sources) {
             if (source instanceof TableRef table && !table.isTimeTravel()) {
                 for (Source.Way way : Source.Way.values()) {
-                    memoryOf(table).add(Look.unannounced(way, table.version(), null, null));
+                    memoryOf(table).add(Look.unannounced(way, table.version(), null, null), beganMillis);
                 }
             }
         }
@@ -323,33 +326,64 @@ final class Provenance extends SparkListener {
             }
             if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
                 for (LogicalPlan step : Trees.nodes(end.qe().normalized(), LogicalPlan.class)) {
-                    Places.writtenBy(step).ifPresent(destination -> noteCopies(end.qe(), sourcesOf(step), destination));
+                    Places.writtenBy(step).ifPresent(destination -> noteCopies(end, step, destination));
                     Places.emptiedBy(step).ifPresent(place -> memories.values()
                             .forEach(memory -> memory.copies().emptied(place)));
                 }
+            }
+            if (end.executionFailure().isEmpty() && end.qe() instanceof IncrementalExecution batch) {
+                noteStreamed(batch, beganMillis(end));
             }
             if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
                 for (Source source : sourcesOf(end.qe().normalized())) {
                     if (source instanceof TableRef table) {
-                        memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
+                        memoryOf(table).add(Scans.look(end.qe(), table, isCollected), beganMillis(end));
                     }
                 }
             }
         }
     }
 
-    private void noteCopies(QueryExecution write, Set<Source> sources, Places.Destination destination) {
+    private static long beganMillis(SparkListenerSQLExecutionEnd end) {
+        return end.time() - TimeUnit.NANOSECONDS.toMillis(end.duration());
+    }
+
+    private void noteCopies(SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
+        Set<Source> sources = sourcesOf(write);
         List<Source.Stored> from = Source.Stored.among(sources);
+        boolean isOfPlacesAlone =
+                destination.isReplaced() && sources.stream().noneMatch(Source.Untraced.class::isInstance);
         memories.forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
+                boolean isUnrelated = isOfPlacesAlone
+                        && !from.contains(table)
+                        && Trees.leaves(write).stream().allMatch(memory.unrelated()::cover);
+                memory.unrelated().written(destination.place(), isUnrelated, end.time());
                 memory.copies().passedOn(from, destination);
             }
         });
         for (Source source : sources) {
-            if (source instanceof TableRef table && !Places.of(table).equals(destination.place())) {
-                Look look = Look.unannounced(Source.Way.DRIVER, table.version(), Scans.where(write, table), null);
-                memoryOf(table).copies().made(destination.place(), look);
+            Source read = source instanceof Source.TimeTravel earlier ? earlier.newest() : source;
+            if (read instanceof TableRef table && !Places.of(table).equals(destination.place())) {
+                // A condition on an earlier version may name other columns.
+                String where = table.isTimeTravel() ? null : Scans.where(end.qe(), table);
+                memoryOf(table).unrelated().readAt(beganMillis(end));
+                memoryOf(table)
+                        .copies()
+                        .made(destination.place(), Look.unannounced(Source.Way.DRIVER, table.version(), where, null));
+            }
+        }
+    }
+
+    private void noteStreamed(IncrementalExecution batch, long beganMillis) {
+        for (var scan : Trees.nodes(batch.analyzed(), StreamingDataSourceV2ScanRelation.class)) {
+            if (scan.stream() instanceof TableStream stream && scan.endOffset().isDefined()) {
+                TableRef table = stream.readBy(scan.endOffset().get());
+                memoryOf(table).unrelated().readAt(beganMillis);
+                memoryOf(table)
+                        .copies()
+                        .streamed(batch.queryId(), Look.unannounced(Source.Way.DRIVER, table.version(), null, null));
             }
         }
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.CharType;
 import org.apache.spark.sql.types.DataType;
@@ -34,7 +35,7 @@ final class Schemas {
     }
 
     static List<Field> fields(StructType schema) {
-        StructType plain = CharVarcharUtils.replaceCharVarcharWithStringInSchema(schema);
+        StructType plain = withLengthsAsMetadata(schema);
         if (plain.existsRecursively(type -> type instanceof StringType text && !text.isUTF8BinaryCollation())) {
             throw LedgerlineException.badRequest(
                     "Ledgerline orders strings by their bytes, so a column cannot have a collation.");
@@ -48,10 +49,15 @@ final class Schemas {
         return List.of(Json.readRequest(Json.toBytes(struct.path("fields")), Field[].class));
     }
 
+    /** By the default settings, since a session's can have Spark keep CHAR and VARCHAR as types. */
+    private static StructType withLengthsAsMetadata(StructType schema) {
+        return SQLConf.withExistingConf(
+                new SQLConf(), () -> CharVarcharUtils.replaceCharVarcharWithStringInSchema(schema));
+    }
+
     /** Spark ignores a CHAR's padding in comparisons and other engines do not, so each would miss the other's rows. */
     static void requireUnpadded(StructType newColumns) {
-        for (StructField column : CharVarcharUtils.replaceCharVarcharWithStringInSchema(newColumns)
-                .fields()) {
+        for (StructField column : withLengthsAsMetadata(newColumns).fields()) {
             if (isPadded(column)) {
                 throw LedgerlineException.badRequest(
                         "The column '" + column.name() + "' cannot be a CHAR(n), whose padding"

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.List;
 
 /** Where some of a query's rows come from. */
-sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source.Step {
+sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source.TimeTravel, Source.Step {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -37,6 +37,9 @@ sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source
             return !equals(UNKNOWN) && (equals(other) || other.place.startsWith(place + "/"));
         }
     }
+
+    /** Rows of a version that was named while {@code newest} was the table's. Only a copy of them is guarded. */
+    record TimeTravel(TableRef newest) implements Source {}
 
     /** What rows of a table have been through. After both, a row may be there because the table lacked it. */
     enum Step implements Source {

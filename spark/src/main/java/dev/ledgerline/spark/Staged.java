@@ -51,9 +51,9 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
     static final class Creation extends Staged {
         private final Filler filler;
 
-        Creation(LedgerlineTable table) {
+        Creation(LedgerlineTable table, Filler filler) {
             super(table);
-            this.filler = Filler.join(table.ref());
+            this.filler = filler;
         }
 
         @Override

@@ -96,6 +96,8 @@ final class TableMemory {
 
     private final List<Held> looks = new ArrayList<>();
     private final Copies copies = new Copies();
+    private final UnrelatedPlaces unrelated = new UnrelatedPlaces();
+    private boolean expectsCopies;
 
     /** The newest version that had been scanned, by the {@link Source.Untraced#madeAt} that was due then. */
     private final Map<Source.Way, NavigableMap<Long, Long>> scanned = new EnumMap<>(Source.Way.class);
@@ -128,11 +130,25 @@ final class TableMemory {
         return copies;
     }
 
+    UnrelatedPlaces unrelated() {
+        return unrelated;
+    }
+
+    /** For time travel and streams, of which only copies count. */
+    synchronized void expectCopies() {
+        expectsCopies = true;
+    }
+
+    synchronized boolean mayHaveCopies() {
+        return expectsCopies || isScanned();
+    }
+
     synchronized boolean isScanned() {
         return !scanned.isEmpty();
     }
 
-    synchronized void add(Look look) {
+    synchronized void add(Look look, long beganMillis) {
+        unrelated.readAt(beganMillis);
         boolean isRetry = looks.stream()
                 .anyMatch(held -> held.isRefused && held.look.way() == look.way() && held.look.shape() == look.shape());
         for (Held held : looks) {

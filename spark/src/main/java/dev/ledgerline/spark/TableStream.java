@@ -43,6 +43,14 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
         this.table = table.asTimeTravel();
         this.layout = layout;
         this.options = options;
+        Provenance.memory(table).expectCopies();
+    }
+
+    /** The newest version that has been read whole by this offset. */
+    TableRef readBy(Offset end) {
+        StreamPosition reached = StreamOffset.progressIn(end).orElseThrow().reached();
+        boolean isWhole = reached.adds() == 0 && reached.nextPath() == null;
+        return table.at(isWhole ? reached.version() : Math.max(0, reached.version() - 1));
     }
 
     @Override

@@ -5,9 +5,17 @@ import static dev.ledgerline.spark.Jobs.runOnceItSaysThatItsRowsArePlainValues;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.KnownBug;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,8 +120,12 @@ class CopiesTest extends OnSpark {
     @Test
     void anOldReadDoesNotStopLoadsOfPartitionsThatNobodyElseWrites() throws Exception {
         String load = table + "_load";
-        sql("CREATE TABLE " + load + " AS SELECT 9 id");
         assertThat(number("SELECT max(id) FROM " + table)).isEqualTo(7);
+        // Another program fills it after that read, so it may hold what was read.
+        product.output(
+                "append",
+                Jobs.clientOf(load).name(),
+                Files.writeString(folder.resolve("load.csv"), "id\n9\n").toString());
 
         for (int round = 0; round <= 102; round++) {
             if (round % 51 == 0) {
@@ -129,11 +141,92 @@ class CopiesTest extends OnSpark {
         assertThat(number("SELECT sum(id) FROM " + table + " WHERE part < 'z'")).isEqualTo(9 + 9 + 3);
     }
 
+    @Test
+    void aCopyByTimeTravelUndoesOnlyWhatWasThereWhenItWasMade() throws Exception {
+        appendOutside(table, 4, "d");
+        String copy = write(spark.sql("SELECT * FROM " + table + " VERSION AS OF 1"), "earlier");
+        overwriteFrom(copy);
+        assertThat(spark.table(table).count()).isEqualTo(4);
+
+        appendOutside(table, 5, "d");
+        assertRefused(table, () -> overwriteFrom(copy));
+    }
+
+    @Test
+    void aCopyByAStreamIsRefusedUntilThatHasCaughtUp() throws Exception {
+        String copy = streamTo("streamed");
+        appendOutside(table, 4, "d");
+        assertRefused(table, () -> overwriteFrom(copy));
+
+        overwriteFrom(streamTo("streamed"));
+
+        assertThat(spark.table(table).count()).isEqualTo(5);
+    }
+
+    @Test
+    void aJobMayExportTheTableAndReloadItFromWhatIsOlderThanItsRead() throws Exception {
+        String load = table + "_load";
+        sql("CREATE TABLE " + load + " AS SELECT 9 id, 'z' part");
+        String files = write(spark.table(load), "delivered");
+        for (File file : FileUtils.listFiles(folder.toFile(), null, true)) {
+            assertThat(file.setLastModified(file.lastModified() - 60_000)).isTrue();
+        }
+        copyTo("export");
+        String staged = write(spark.sql("SELECT * FROM " + files), "staged");
+
+        for (String source : List.of(load, files, staged)) {
+            appendOutside(table, 4, "d");
+            overwriteFrom(source);
+            assertThat(spark.table(table).count()).isOne();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "spark-staged-rows-lost-an-append", failsWith = "the other writer's row")
+    void aCopyByAnotherProgramUndoesNoAppendUnasked() throws Exception {
+        Path copy = Files.writeString(
+                folder.resolve("copy.csv"),
+                product.output("query", "SELECT * FROM " + Jobs.clientOf(table).name(), "--format", "csv"));
+        appendOutside(table, 4, "d");
+
+        assertKeepsTheAppend(
+                () -> overwriteFrom("(SELECT int(_c0), _c1 FROM csv.`" + copy + "` WHERE length(_c1) = 1)"));
+    }
+
+    @Test
+    @KnownBug(value = "spark-stale-rows-that-pass-for-new", failsWith = "the other writer's row")
+    void norDoRowsThatWentThroughLiterals() throws Exception {
+        long highest = number("SELECT max(id) FROM " + table);
+        appendOutside(table, 4, "d");
+
+        assertKeepsTheAppend(() -> overwriteFrom("VALUES (" + highest + ", 'a')"));
+    }
+
+    private void assertKeepsTheAppend(Runnable overwrite) {
+        Throwable refusal = catchThrowable(overwrite::run);
+
+        assertThat(spark.table(table).where("id = 4").count())
+                .as("the other writer's row, after the refusal %s", refusal)
+                .isOne();
+    }
+
+    private String streamTo(String name) throws Exception {
+        spark.readStream()
+                .table(table)
+                .writeStream()
+                .option("checkpointLocation", folder.resolve("checkpoint").toString())
+                .trigger(Trigger.AvailableNow())
+                .start(folder.resolve(name).toString())
+                .awaitTermination();
+        return "parquet.`" + folder.resolve(name) + "`";
+    }
+
     private String copyTo(String name) {
-        spark.table(table)
-                .write()
-                .mode("overwrite")
-                .parquet(folder.resolve(name).toString());
+        return write(spark.table(table), name);
+    }
+
+    private String write(Dataset<Row> rows, String name) {
+        rows.write().mode("overwrite").parquet(folder.resolve(name).toString());
         return "parquet.`" + folder.resolve(name) + "`";
     }
 

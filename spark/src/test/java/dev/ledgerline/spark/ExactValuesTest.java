@@ -189,6 +189,24 @@ class ExactValuesTest extends OnSpark {
     }
 
     @Test
+    void aSessionThatPreservesTheLengthsOfStringsMakesTheSameColumns() {
+        Jobs.withSetting("spark.sql.preserveCharVarcharTypeInfo", true, () -> {
+            sql(
+                    "CREATE TABLE ledger.preserved (code VARCHAR(4), box STRUCT<codes: ARRAY<VARCHAR(2)>>)",
+                    "ALTER TABLE ledger.preserved ADD COLUMN depot VARCHAR(3)",
+                    "INSERT INTO ledger.preserved VALUES ('ab', struct(array('c')), 'd')",
+                    "CREATE TABLE ledger.preserved_as AS SELECT CAST(code AS VARCHAR(4)) code FROM ledger.preserved");
+
+            assertThat(rows("SELECT * FROM ledger.preserved_as WHERE code = 'ab'"))
+                    .containsExactly("{\"code\":\"ab\"}");
+            assertThatThrownBy(() -> sql("INSERT INTO ledger.preserved (code) VALUES ('abcde')"))
+                    .hasMessageContaining("EXCEED_LIMIT_LENGTH");
+            assertThatThrownBy(() -> sql("CREATE TABLE ledger.padded (code CHAR(4))"))
+                    .hasMessageContaining("cannot be a CHAR(n)");
+        });
+    }
+
+    @Test
     void aCharColumnOfAnEarlierTableIsComparedAsItIsRead() throws IOException {
         String definition = """
                 {"schema":[{"name":"id","type":"integer"},

@@ -154,4 +154,22 @@ class NewTableTest extends OnSpark {
 
         assertThat(number("SELECT count(*) FROM ledger.abandoned")).isOne();
     }
+
+    @Test
+    void oneThatComesWhileAFailedOneDropsTheTableMakesItsOwn() throws Exception {
+        client.createToFill("doomed", stage("doomeds_model").table.definition());
+        TableRef table = new LedgerlineTable(
+                        new Cluster(spark.conf().get("spark.sql.catalog.ledger.coordinator"), null),
+                        "doomed",
+                        client.table("doomed").describe(),
+                        LedgerlineTable.Purpose.WRITE)
+                .ref();
+        assertThat(Filler.join(table).leaveAsLast()).isTrue();
+
+        Staged late = stage("doomed");
+        Staged.dropIfUnused(table.client());
+        writeOne(late);
+
+        assertThat(number("SELECT count(*) FROM ledger.doomed")).isOne();
+    }
 }

@@ -8,6 +8,9 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.spark.sql.catalyst.plans.logical.InsertIntoStatement;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,22 @@ class StatedOptionsTest extends OnSpark {
         assertRefused(
                 table,
                 () -> sql(statement.replace("$T", table).replace("$O", "WITH (readVersion = " + outdated + ")")));
+    }
+
+    /** Spark 4.1.2 would give the target the options of the query's mention. The Spark of these tests would not. */
+    @Test
+    void aTargetHasItsOptionsBeforeSparkResolvesAnyName() throws Exception {
+        LogicalPlan plan = spark.sessionState()
+                .sqlParser()
+                .parsePlan("INSERT OVERWRITE %1$s WITH (readVersion = 1) SELECT * FROM %1$s".formatted(table));
+        for (var rule : Trees.list(spark.sessionState().analyzer().hintResolutionRules())) {
+            plan = rule.apply(plan);
+        }
+
+        assertThat(((InsertIntoStatement) plan).table())
+                .isInstanceOfSatisfying(DataSourceV2Relation.class, target -> assertThat(
+                                target.options().get("readVersion"))
+                        .isEqualTo("1"));
     }
 
     @Test

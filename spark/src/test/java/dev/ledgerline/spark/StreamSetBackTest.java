@@ -2,8 +2,11 @@ package dev.ledgerline.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -59,21 +62,47 @@ class StreamSetBackTest extends OnSpark {
     void aBatchOfAReleaseWithoutFingerprintsIsSkippedOnlyIfItIsReplayed() throws Exception {
         start("backolder");
         deliver(2, "true");
-        TableClient older = client.table(table);
-        String app = older.describe().epochs().keySet().iterator().next();
-        List<DataFile> second =
-                older.plan(PlanRequest.where("id = 2").withStats(true)).toList();
-        older.restore(1, CommitOptions.NONE);
-        older.commit(Actions.of(second, List.of()), CommitOptions.NONE.withEpoch(app, 1));
-
-        Files.delete(folder.resolve("checkpoint/commits/1"));
-        Files.delete(folder.resolve("checkpoint/commits/.1.crc"));
+        leaveSecondBatchUnfinishedAfterAnOlderCommitOf("id = 2");
         run("true");
         assertThat(ids()).containsExactly(1L, 2L);
 
         setBack();
         assertThatThrownBy(() -> deliver(9, "true")).hasStackTraceContaining("was set back");
+        dateAnySecondBatchByASlowClock();
         assertThatThrownBy(() -> run("true")).hasStackTraceContaining("was set back");
+    }
+
+    @Test
+    @KnownBug(value = "spark-set-back-across-an-upgrade", failsWith = "the refusal of other rows under the last number")
+    void norIsOneThatSuchAReleaseCutByASlowClockAfterASetBack() throws Exception {
+        start("backslow");
+        deliver(2, "true");
+        leaveSecondBatchUnfinishedAfterAnOlderCommitOf("id = 1");
+        dateAnySecondBatchByASlowClock();
+
+        assertThat(catchThrowable(() -> run("true")))
+                .as("the refusal of other rows under the last number")
+                .isNotNull();
+    }
+
+    private void leaveSecondBatchUnfinishedAfterAnOlderCommitOf(String files) throws Exception {
+        TableClient older = client.table(table);
+        String app = older.describe().epochs().keySet().iterator().next();
+        List<DataFile> second =
+                older.plan(PlanRequest.where(files).withStats(true)).toList();
+        older.restore(1, CommitOptions.NONE);
+        older.commit(Actions.of(second, List.of()), CommitOptions.NONE.withEpoch(app, 1));
+        Files.delete(folder.resolve("checkpoint/commits/1"));
+        Files.delete(folder.resolve("checkpoint/commits/.1.crc"));
+    }
+
+    private void dateAnySecondBatchByASlowClock() throws Exception {
+        Path offsets = folder.resolve("checkpoint/offsets/1");
+        if (Files.deleteIfExists(offsets.resolveSibling(".1.crc"))) {
+            long millis = client.table(table).describe(At.version(1)).time().toEpochMilli();
+            Files.writeString(
+                    offsets, Files.readString(offsets).replaceFirst("(?<=batchTimestampMs\":)\\d+", "" + millis));
+        }
     }
 
     private void start(String name) throws Exception {

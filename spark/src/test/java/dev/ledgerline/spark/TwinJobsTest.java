@@ -8,9 +8,7 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static dev.ledgerline.spark.UntracedRowsTest.overwrite;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
@@ -188,20 +186,5 @@ class TwinJobsTest extends OnSpark {
         runOnceItSaysThatItsRowsArePlainValues(table, () -> successors.write().insertInto(table));
 
         assertThat(ids(table)).containsExactly(1, 7, 7, 8, 9);
-    }
-
-    @Test
-    @KnownBug(value = "spark-staged-rows-lost-an-append", failsWith = "the other writer's row")
-    void aCopyByTimeTravelUndoesNoAppendUnasked() throws Exception {
-        String table = newTable();
-        String copy = FOLDER.resolve(table + "-backup").toString();
-        spark.sql("SELECT * FROM " + table + " VERSION AS OF 1").write().parquet(copy);
-        appendOutside(table, 4, "d");
-
-        Throwable refusal = catchThrowable(() -> overwrite(table, spark.read().parquet(copy)));
-
-        assertThat(ids(table))
-                .as("the other writer's row, after the refusal %s", refusal)
-                .contains(4);
     }
 }

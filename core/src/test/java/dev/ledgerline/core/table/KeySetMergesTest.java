@@ -15,6 +15,7 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.table.Cluster.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -166,6 +167,34 @@ class KeySetMergesTest {
                 .hasMessageContaining("expired");
         assertRefused(ErrorCode.BAD_REQUEST, () -> table().merges().open(request))
                 .hasMessageContaining("expired");
+    }
+
+    /** Spark's MERGE opens no merge, and may run for hours. */
+    @Test
+    void aSetWithoutAMergeLastsWhileTheVersionThatItWasMadeAtIsRetained() {
+        Node node = cluster.start();
+        cluster.model.apply(Model.Edit.add("a", 1));
+        node.table().alter(new TableChange(null, Duration.ofHours(8)));
+        cluster.model.apply(Model.Edit.add("b", 2));
+        passHours(node, 12);
+        CommitOptions read = CommitOptions.NONE
+                .withReadVersion(node.version())
+                .withWhere(keySet(node.table(), 1050).where());
+
+        passHours(node, 7);
+
+        assertThat(node.table().log().head().current().upkeep().cleanup().floorVersion())
+                .isGreaterThan(12);
+        assertThat(commit(table(), withKeys("late", 1050), read)).isEqualTo(cluster.model.version() + 1);
+        assertRefused(ErrorCode.CONFLICT, () -> commit(table(), withKeys("twice", 1050), read));
+    }
+
+    private void passHours(Node node, int hours) {
+        for (int hour = 0; hour < hours; hour++) {
+            cluster.clock.advance(Duration.ofHours(1));
+            node.append(3);
+            node.ledger.clean();
+        }
     }
 
     @Test
