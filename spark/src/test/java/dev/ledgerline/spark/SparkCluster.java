@@ -12,13 +12,20 @@ import org.apache.spark.sql.SparkSession;
 final class SparkCluster {
     private SparkCluster() {}
 
-    /** The catalog {@code ledger} is Ledgerline's, and the default one is Delta Lake's. */
     static SparkSession start(Path folder, String coordinators, Map<String, String> executorEnvironment) {
-        SparkConf settings = new SparkConf()
+        SparkConf settings = settings(folder, coordinators)
                 .setMaster("local-cluster[2,2,1024]")
-                .setAppName("ledgerline-test")
                 .set("spark.executor.extraClassPath", System.getProperty("java.class.path"))
-                .set("spark.executor.extraJavaOptions", "-XX:TieredStopAtLevel=1")
+                .set("spark.executor.extraJavaOptions", "-XX:TieredStopAtLevel=1");
+        executorEnvironment.forEach(settings::setExecutorEnv);
+        makeSparkHome();
+        return SparkSession.builder().config(settings).getOrCreate();
+    }
+
+    /** The catalog {@code ledger} is Ledgerline's, and the default one is Delta Lake's. */
+    static SparkConf settings(Path folder, String coordinators) {
+        return new SparkConf()
+                .setAppName("ledgerline-test")
                 .set("spark.driver.host", "127.0.0.1")
                 .set("spark.driver.bindAddress", "127.0.0.1")
                 .set("spark.ui.enabled", "false")
@@ -31,9 +38,6 @@ final class SparkCluster {
                 .set("spark.databricks.delta.snapshotPartitions", "1")
                 .set("spark.sql.catalog.ledger", LedgerlineCatalog.class.getName())
                 .set("spark.sql.catalog.ledger.coordinator", coordinators);
-        executorEnvironment.forEach(settings::setExecutorEnv);
-        makeSparkHome();
-        return SparkSession.builder().config(settings).getOrCreate();
     }
 
     /** Spark's workers insist on an installation to start executors from, though it may be empty. */

@@ -1,0 +1,23 @@
+"""Converts between the model's flat rows and nested ones."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import pyarrow as pa
+from model import Column, Row
+from values import TYPES
+
+BOX = "box."
+
+
+def to_arrow(columns: Sequence[Column], rows: Sequence[Row]) -> Any:
+    arrays = {c.name: pa.array([row.get(c.serial) for row in rows], TYPES[c.kind][0]) for c in columns}
+    fields = {name.removeprefix(BOX): arrays.pop(name) for name in list(arrays) if name.startswith(BOX)}
+    return pa.table(arrays | {"box": pa.StructArray.from_arrays(list(fields.values()), list(fields))})
+
+
+def flat(names: Sequence[str], records: Iterable[dict[str, Any]]) -> list[list[Any]]:
+    return [
+        [record["box"][name.removeprefix(BOX)] if name.startswith(BOX) else record[name] for name in names]
+        for record in records
+    ]

@@ -1,0 +1,112 @@
+"""What a table must hold at each version, and which of its rows a filter must give."""
+
+import math
+import operator
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any
+
+from values import PARTITIONS, TYPES, literal, parse
+
+type Row = dict[int, Any]
+"""Values by the serial of their column, which no rename changes and no new column takes."""
+
+COMPARISONS = {"=": operator.eq, "<>": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt}
+
+
+@dataclass(frozen=True)
+class Column:
+    serial: int
+    name: str
+    """A struct's field is `box.NAME`."""
+    kind: str
+
+    def choices(self) -> list[Any]:
+        if self == ID:
+            return list(range(40))
+        return PARTITIONS if self == PART else [*TYPES[self.kind][1], None]
+
+
+ID = Column(0, "id", "long")
+PART = Column(1, "part", "string")
+
+
+@dataclass(frozen=True)
+class State:
+    columns: tuple[Column, ...]
+    rows: tuple[Row, ...]
+
+    def cells(self, rows: Iterable[Row]) -> list[list[Any]]:
+        return [[row.get(column.serial) for column in self.columns] for row in rows]
+
+    def tally(self, rows: Iterable[Sequence[object]]) -> Counter[tuple[str, ...]]:
+        """Counts rows in a form in which NaN equals itself, and the two zeros differ."""
+        return Counter(
+            tuple(repr(parse(column.kind, cell)) for column, cell in zip(self.columns, row, strict=True))
+            for row in rows
+        )
+
+
+@dataclass
+class Table:
+    name: str
+    versions: dict[int, State]
+    tags: dict[str, int] = field(default_factory=dict)
+    changes: set[str] = field(default_factory=set)
+    """The kinds of step that it has had, and for which a reader may refuse it."""
+
+    @property
+    def newest(self) -> State:
+        return self.versions[max(self.versions)]
+
+
+@dataclass(frozen=True)
+class Term:
+    column: Column
+    test: str
+    values: tuple[Any, ...]
+
+    @staticmethod
+    def draw(random: Random, column: Column) -> "Term":
+        test = random.choice([*COMPARISONS, "=", "IN", "NOT IN", "IS NULL", "IS NOT NULL"])
+        count = 0 if "NULL" in test else 2 if "IN" in test else 1
+        return Term(column, test, tuple(random.sample([v for v in column.choices() if v is not None], count)))
+
+    def sql(self, dialect: str) -> str:
+        values = ", ".join(literal(self.column.kind, value, dialect) for value in self.values)
+        return f"{self.column.name} {self.test} " + (f"({values})" if "IN" in self.test else values)
+
+    def holds(self, row: Row) -> bool:
+        value = row.get(self.column.serial)
+        if "NULL" in self.test or value is None:
+            return self.test == ("IS NULL" if value is None else "IS NOT NULL")
+        if "IN" in self.test:
+            return (_rank(value) in map(_rank, self.values)) == (self.test == "IN")
+        return bool(COMPARISONS[self.test](_rank(value), _rank(self.values[0])))
+
+    def meets_nan(self, row: Row) -> bool:
+        return bool(self.values) and any(_rank(value)[0] for value in (row.get(self.column.serial), *self.values))
+
+
+def _rank(value: Any) -> tuple[bool, Any]:
+    """NaN is the greatest number."""
+    return (True, 0) if isinstance(value, float) and math.isnan(value) else (False, value)
+
+
+@dataclass(frozen=True)
+class Filter:
+    terms: tuple[Term, ...] = ()
+    joint: str = "AND"
+
+    @staticmethod
+    def draw(random: Random, columns: Sequence[Column]) -> "Filter":
+        terms = [Term.draw(random, random.choice(columns)) for _ in range(random.choice([1, 1, 2]))]
+        return Filter(tuple(terms), random.choice(["AND", "OR"]))
+
+    def sql(self, dialect: str) -> str:
+        return f" {self.joint} ".join(term.sql(dialect) for term in self.terms) or "true"
+
+    def holds(self, row: Row) -> bool:
+        return (all if self.joint == "AND" else any)(term.holds(row) for term in self.terms)

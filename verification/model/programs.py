@@ -1,0 +1,79 @@
+"""The processes of a run: a coordinator, its commands, and the engines' shells."""
+
+import json
+import os
+import re
+import subprocess
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+PATIENCE_SECONDS = 180
+
+
+class FailedError(Exception):
+    """A program gave an error in place of an answer."""
+
+
+class Site(ExitStack):
+    """A coordinator on loopback, with its store in a folder. Closing it ends all that it has started."""
+
+    def __init__(self, launcher: str, folder: Path) -> None:
+        super().__init__()
+        self.launcher = launcher
+        self.folder = folder
+        self.store = folder / "store"
+        self.url = ""
+
+    def start_coordinator(self) -> None:
+        log = self.folder / "coordinator.log"
+        output = self.enter_context(log.open("w"))
+        options = [f"--store={self.store}", f"--local-dir={self.folder / 'local'}", "--listen=127.0.0.1:0"]
+        process = self.start([self.launcher, "coordinator", "--memory=400MiB", *options], stdout=output, stderr=output)
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not (address := re.search(r"(http://127\.0\.0\.1:\d+)\D", log.read_text())):
+            if process.poll() is not None or time.monotonic() > deadline:
+                raise FailedError(log.read_text())
+            time.sleep(0.1)
+        self.url = address[1]
+
+    def start(self, command: list[str], **streams: Any) -> subprocess.Popen[str]:
+        process = subprocess.Popen(command, text=True, env=self._environment(), **streams)
+        self.callback(process.wait)
+        self.callback(process.kill)
+        return process
+
+    def run(self, *arguments: object) -> str:
+        command = [self.launcher, *map(str, arguments)]
+        done = subprocess.run(
+            command, capture_output=True, text=True, env=self._environment(), timeout=PATIENCE_SECONDS
+        )
+        if done.returncode:
+            raise FailedError(f"{command[1:]} ended with {done.returncode}: {done.stderr}")
+        return done.stdout
+
+    def records(self, *arguments: object) -> list[dict[str, Any]]:
+        return [json.loads(line, parse_float=str) for line in self.run(*arguments).split("\n") if line]
+
+    def _environment(self) -> dict[str, str]:
+        return os.environ | ({"LEDGERLINE_COORDINATOR": self.url} if self.url else {})
+
+
+class Shell:
+    """A program that answers each line `["query", ...]` with `answer: VALUE` or `failure: TEXT`."""
+
+    def __init__(self, site: Site, name: str, command: list[str]) -> None:
+        self.log = site.folder / f"{name}.log"
+        errors = site.enter_context(self.log.open("w"))
+        self.process = site.start(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
+
+    def ask(self, *request: object) -> str:
+        print(json.dumps(["query", *request]), file=self.process.stdin, flush=True)
+        for line in self.process.stdout or ():
+            kind, _, text = line.partition(": ")
+            if kind == "answer":
+                return text
+            if kind == "failure":
+                raise FailedError(text)
+        raise EOFError(self.log.read_text()[-4000:])

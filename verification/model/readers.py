@@ -1,0 +1,205 @@
+"""Each way to read a version's rows."""
+
+import json
+import pickle
+import re
+import shutil
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from functools import reduce
+from pathlib import Path
+from typing import Any
+
+import pyiceberg.expressions as iceberg
+from frames import flat
+from model import Filter, Row, State, Table, Term
+from programs import Shell, Site
+from pyiceberg.catalog import load_catalog
+
+import ledgerline
+
+
+@dataclass(frozen=True)
+class Read:
+    table: Table
+    version: int
+    tag: str | None
+    where: Filter
+
+    @property
+    def state(self) -> State:
+        return self.table.versions[self.version]
+
+    @property
+    def names(self) -> list[str]:
+        return [column.name for column in self.state.columns]
+
+    @property
+    def is_newest(self) -> bool:
+        return self.version == max(self.table.versions)
+
+
+class Reader(ABC):
+    refusals: dict[str, str] = {}
+    """For a kind of change, the pattern of the errors that the manual announces for it."""
+
+    @abstractmethod
+    def rows(self, read: Read) -> list[list[Any]]: ...
+
+    def count(self, read: Read) -> int:
+        return len(self.rows(read))
+
+    def has_own_rule(self, term: Term, row: Row) -> bool:
+        """Whether the reader's language defines this comparison otherwise than Ledgerline's."""
+        return False
+
+    def may_refuse(self, table: Table, error: Exception) -> bool:
+        return any(re.search(self.refusals[change], str(error)) for change in table.changes & self.refusals.keys())
+
+
+class IeeeReader(Reader):
+    """One for which NaN is neither less nor greater than anything."""
+
+    def has_own_rule(self, term: Term, row: Row) -> bool:
+        return term.meets_nan(row)
+
+
+@dataclass
+class Query(Reader):
+    site: Site
+
+    def rows(self, read: Read) -> list[list[Any]]:
+        return flat(read.names, self._select("*", read))
+
+    def count(self, read: Read) -> int:
+        return int(self._select("count(*) AS n", read)[0]["n"])
+
+    def _select(self, what: str, read: Read) -> list[dict[str, Any]]:
+        at = f"--tag={read.tag}" if read.tag else f"--version={read.version}"
+        sql = f"SELECT {what} FROM {read.table.name} WHERE {read.where.sql('duckdb')}"
+        return self.site.records("query", "--format=json", at, sql)
+
+
+@dataclass
+class Package(Reader):
+    client: ledgerline.Client
+
+    def rows(self, read: Read) -> list[list[Any]]:
+        where = read.where.sql("condition") if read.where.terms else None
+        return flat(read.names, self.client.table(read.table.name).scan(where, read.version).to_table().to_pylist())
+
+
+@dataclass
+class Spark(Reader):
+    shell: Shell
+
+    def rows(self, read: Read) -> list[list[Any]]:
+        return self.select(read.names, f"{self.source(read)} WHERE {read.where.sql('spark')}")
+
+    def count(self, read: Read) -> int:
+        return int(self.shell.ask(f"SELECT count(*) FROM {self.source(read)} WHERE {read.where.sql('spark')}"))
+
+    def select(self, names: list[str], source: str) -> list[list[Any]]:
+        cells = ", ".join(f"CAST({name} AS STRING)" for name in names)
+        return list(json.loads(self.shell.ask(f"SELECT to_json(collect_list(array({cells}))) FROM {source}")))
+
+    def source(self, read: Read) -> str:
+        return f"ledger.{read.table.name} {_as_of('', read)}"
+
+
+@dataclass
+class Trino(IeeeReader):
+    shell: Shell
+
+    def rows(self, read: Read) -> list[list[Any]]:
+        exact = [f"CAST({c.name} AS double)" if c.kind == "float" else c.name for c in read.state.columns]
+        cells = ", ".join(f"CAST({column} AS varchar)" for column in exact)
+        return list(json.loads(self._select(f"json_format(CAST(array_agg(ARRAY[{cells}]) AS JSON))", read) or "[]"))
+
+    def count(self, read: Read) -> int:
+        return int(self._select("count(*)", read))
+
+    def _select(self, what: str, read: Read) -> str:
+        source = f"ledger.default.{read.table.name} {_as_of('FOR', read)}"
+        return self.shell.ask(f"SELECT {what} FROM {source} WHERE {read.where.sql('trino')}").strip()
+
+
+def _as_of(lead: str, read: Read) -> str:
+    return "" if read.is_newest else f"{lead} VERSION AS OF " + (f"'{read.tag}'" if read.tag else str(read.version))
+
+
+@dataclass
+class PyIceberg(IeeeReader):
+    url: str
+    refusals = {"vectors": "deletion vector"}
+
+    def rows(self, read: Read) -> list[list[Any]]:
+        name = read.table.name + ("" if read.is_newest else f"@{read.tag or read.version}")
+        table = load_catalog("ledger", uri=self.url + "/iceberg").load_table(("default", name))
+        terms = [self._expression(term) for term in read.where.terms] or [iceberg.AlwaysTrue()]
+        where = reduce(iceberg.And if read.where.joint == "AND" else iceberg.Or, terms)
+        return flat(read.names, table.scan(where).to_arrow().to_pylist())
+
+    def has_own_rule(self, term: Term, row: Row) -> bool:
+        """To Iceberg, null is in no list."""
+        return term.meets_nan(row) or (term.test in ("<>", "NOT IN") and row.get(term.column.serial) is None)
+
+    @staticmethod
+    def _expression(term: Term) -> Any:
+        kinds: dict[str, Any] = {
+            "=": iceberg.EqualTo,
+            "<>": iceberg.NotEqualTo,
+            "<": iceberg.LessThan,
+            "<=": iceberg.LessThanOrEqual,
+            ">": iceberg.GreaterThan,
+            "IN": iceberg.In,
+            "NOT IN": iceberg.NotIn,
+            "IS NULL": iceberg.IsNull,
+            "IS NOT NULL": iceberg.NotNull,
+        }
+        return kinds[term.test](term.column.name, *([term.values] if "IN" in term.test else term.values))
+
+
+EXPORT_REFUSALS = {"widen": "widened"}
+
+
+def exported(site: Site, read: Read, folder: Path) -> Path:
+    """Makes the folder hold the export of that version, in place of any earlier one."""
+    mark = folder / "_delta_log" / f".{read.table.name}-{read.version}"
+    if not mark.exists():
+        if mark.parent.exists():
+            shutil.rmtree(mark.parent)
+        site.run(
+            "export", read.table.name, f"--store={site.store}", f"--version={read.version}", f"--to-delta={folder}"
+        )
+        mark.touch()
+    return folder
+
+
+@dataclass
+class DeltaOnSpark(Spark):
+    site: Site
+    refusals = EXPORT_REFUSALS
+
+    def source(self, read: Read) -> str:
+        folder = self.site.folder / "exports" / f"{read.table.name}-{read.version}"
+        return f"delta.`{exported(self.site, read, folder)}`"
+
+
+@dataclass
+class DeltaInRust(IeeeReader):
+    """delta-rs or Polars, which need the export in the table's own folder."""
+
+    site: Site
+    shell: Shell
+    engine: str
+    refusals = {
+        "vectors": "variantShredding",
+        "rename": "(?i)variantShredding|column ?mapping",
+        "drop": "(?i)variantShredding|column ?mapping",
+    } | EXPORT_REFUSALS
+
+    def rows(self, read: Read) -> list[list[Any]]:
+        location = Path(json.loads(self.site.run("describe", read.table.name, "--json"))["location"])
+        folder = exported(self.site, read, location)
+        return list(json.loads(self.shell.ask(self.engine, str(folder), read.names, pickle.dumps(read.where).hex())))
