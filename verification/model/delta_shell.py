@@ -42,5 +42,5 @@ for line in sys.stdin:
     try:
         table = {"delta-rs": by_delta_rs, "polars": by_polars}[engine](export, pickle.loads(bytes.fromhex(pickled)))
         print("answer:", json.dumps(flat(names, table.to_pylist()), default=str), flush=True)
-    except Exception as error:
+    except (Exception, pl.exceptions.PanicException) as error:
         print("failure:", repr(error), flush=True)

@@ -26,7 +26,8 @@ class Judge:
         drawn = [Filter.draw(random, table.versions[version].columns) for _ in range(filters)]
         counted = random.choice([Filter(), Filter.draw(random, [PART])])
         for name, reader in self.readers.items():
-            for where, counts in [(Filter(), False), (counted, True), *((where, False) for where in drawn)]:
+            asked = [(where, False) for where in drawn if all(map(reader.can_ask, where.terms))]
+            for where, counts in [(Filter(), False), (counted, True), *asked]:
                 read = Read(table, version, tags.get(version), where)
                 try:
                     fault = self._miscount(reader, read) if counts else self._misread(reader, read)

@@ -46,7 +46,7 @@ def judge_for(site: Site, spark: Shell | None, trino: Shell | None) -> Judge:
         judge.readers["trino"] = readers.Trino(trino)
     if python := os.environ.get("DELTA_RS_PYTHON"):
         shell = Shell(site, "delta", [python, "-B", str(Path(__file__).with_name("delta_shell.py"))])
-        judge.readers |= {engine: readers.DeltaInRust(site, shell, engine) for engine in ("delta-rs", "polars")}
+        judge.readers |= {"delta-rs": readers.DeltaRs(site, shell), "polars": readers.Polars(site, shell)}
     return judge
 
 
@@ -64,7 +64,7 @@ def main() -> bool:
             steps, random = Steps(site, seed, spark), Random(f"reads {seed}")
             for step in range(1, chosen.steps + 1):
                 steps.take()
-                if step % chosen.every == 0:
+                if step == 2 or step % chosen.every == 0:
                     judge.examine(steps.table, random, chosen.filters)
             if time.monotonic() >= end:
                 break

@@ -1,6 +1,7 @@
 """Each way to read a version's rows."""
 
 import json
+import math
 import pickle
 import re
 import shutil
@@ -9,6 +10,7 @@ from dataclasses import dataclass
 from functools import reduce
 from pathlib import Path
 from typing import Any
+from urllib.request import urlopen
 
 import pyiceberg.expressions as iceberg
 from frames import flat
@@ -48,6 +50,10 @@ class Reader(ABC):
 
     def count(self, read: Read) -> int:
         return len(self.rows(read))
+
+    def can_ask(self, term: Term) -> bool:
+        """False if the reader gets this term wrong, or fails on it, in its own format too."""
+        return True
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         """Whether the reader's language defines this comparison otherwise than Ledgerline's."""
@@ -119,6 +125,11 @@ class Trino(IeeeReader):
     def count(self, read: Read) -> int:
         return int(self._select("count(*)", read))
 
+    def can_ask(self, term: Term) -> bool:
+        """It makes lists of these tests, and misjudges a float's zeros and infinities in them."""
+        is_listed = term.column.kind == "float" and term.test in ("=", "<>", "IN", "NOT IN")
+        return not (is_listed and any(value == 0 or math.isinf(value) for value in term.values))
+
     def _select(self, what: str, read: Read) -> str:
         source = f"ledger.default.{read.table.name} {_as_of('FOR', read)}"
         return self.shell.ask(f"SELECT {what} FROM {source} WHERE {read.where.sql('trino')}").strip()
@@ -139,6 +150,9 @@ class PyIceberg(IeeeReader):
         terms = [self._expression(term) for term in read.where.terms] or [iceberg.AlwaysTrue()]
         where = reduce(iceberg.And if read.where.joint == "AND" else iceberg.Or, terms)
         return flat(read.names, table.scan(where).to_arrow().to_pylist())
+
+    def can_ask(self, term: Term) -> bool:
+        return all(math.isfinite(value) for value in term.values if isinstance(value, float))
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         """To Iceberg, null is in no list."""
@@ -181,25 +195,37 @@ class DeltaOnSpark(Spark):
     site: Site
     refusals = EXPORT_REFUSALS
 
+    def can_ask(self, term: Term) -> bool:
+        """Spark's filters on Parquet files pass through a calendar that lacks this day."""
+        return not any(str(value).startswith("1582-10-10") for value in term.values)
+
     def source(self, read: Read) -> str:
         folder = self.site.folder / "exports" / f"{read.table.name}-{read.version}"
         return f"delta.`{exported(self.site, read, folder)}`"
 
 
 @dataclass
-class DeltaInRust(IeeeReader):
-    """delta-rs or Polars, which need the export in the table's own folder."""
+class DeltaRs(IeeeReader):
+    """It needs the export in the table's own folder."""
 
     site: Site
     shell: Shell
-    engine: str
-    refusals = {
-        "vectors": "variantShredding",
-        "rename": "(?i)variantShredding|column ?mapping",
-        "drop": "(?i)variantShredding|column ?mapping",
-    } | EXPORT_REFUSALS
+    engine = "delta-rs"
+    refusals = dict.fromkeys(["vectors", "rename", "drop"], "variantShredding") | EXPORT_REFUSALS
 
     def rows(self, read: Read) -> list[list[Any]]:
-        location = Path(json.loads(self.site.run("describe", read.table.name, "--json"))["location"])
-        folder = exported(self.site, read, location)
+        with urlopen(f"{self.site.url}/v1/tables/{read.table.name}") as description:
+            folder = exported(self.site, read, Path(json.load(description)["location"]))
         return list(json.loads(self.shell.ask(self.engine, str(folder), read.names, pickle.dumps(read.where).hex())))
+
+
+class Polars(DeltaRs):
+    engine = "polars"
+    refusals = {
+        **dict.fromkeys(["vectors", "rename", "drop", "null partition"], "(?i)variantShredding|column ?mapping"),
+        "widen": "widened|SchemaError.*Decimal",
+    }
+
+    def can_ask(self, term: Term) -> bool:
+        """It fails on a struct's field for which no file has statistics."""
+        return "." not in term.column.name

@@ -5,6 +5,7 @@ import json
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from random import Random
+from typing import Any
 
 import pyarrow.parquet as pq
 from frames import BOX, to_arrow
@@ -33,6 +34,10 @@ class Steps:
         self.backup: tuple[str, State, set[int]] | None = None
         self.deck: list[Callable[[], None]] = []
         self.table = self._create()
+        if seed % 4 == 1:
+            self.table.changes.add("null partition")
+        # Vectors close a table to some readers for good.
+        self.uses_vectors = seed % 3 != 1
 
     def take(self) -> None:
         """Each kind of step comes once or more before any comes again."""
@@ -62,7 +67,7 @@ class Steps:
     def update(self) -> None:
         where = self._some_rows()
         column = self.random.choice(self.table.newest.columns[1:])
-        value = self.random.choice(column.choices())
+        value = self.random.choice(self._values(column))
         if self.random.random() < 0.4 and self.spark:
             assignment = f"{column.name} = {literal(column.kind, value, 'spark')}"
             self._ask(self.spark, f"UPDATE ledger.{self.table.name} SET {assignment} WHERE {where.sql('spark')}")
@@ -114,8 +119,10 @@ class Steps:
             self._note_changed("widen", replace(column, kind=WIDER[column.kind]))
 
     def vectors(self) -> None:
-        self.table.changes.add("vectors")
-        self._keep_rows("alter", "--deletion-vectors" if self.random.random() < 0.7 else "--no-deletion-vectors")
+        if self.uses_vectors:
+            is_off = "vectors" in self.table.changes and self.random.random() < 0.3
+            self.table.changes.add("vectors")
+            self._keep_rows("alter", "--no-deletion-vectors" if is_off else "--deletion-vectors")
 
     def key(self) -> None:
         fit = [c for c in (ID, *self._changeable()) if c.kind in KEY_KINDS and not c.name.startswith(BOX)]
@@ -182,7 +189,12 @@ class Steps:
         return self.random.choice(free) if free else None
 
     def _row(self, key: int) -> Row:
-        return {c.serial: self.random.choice(c.choices()) for c in self.table.newest.columns} | {ID.serial: key}
+        row = {c.serial: self.random.choice(self._values(c)) for c in self.table.newest.columns}
+        return row | {ID.serial: key}
+
+    def _values(self, column: Column) -> list[Any]:
+        takes_null = column != PART or "null partition" in self.table.changes
+        return [value for value in column.choices() if takes_null or value is not None]
 
     def _some_rows(self) -> Filter:
         """The better of several draws at hitting few rows, so that files get vectors and are not rewritten."""
@@ -201,7 +213,10 @@ class Steps:
 
     def _ask(self, spark: Shell, statement: str) -> None:
         print("Spark:", statement)
-        spark.ask(statement)
+        # The statement owes nothing to the rows that this Spark has collected for the judge.
+        setting = f"spark.ledgerline.readVersion.{self.table.name}"
+        for each in (f"SET {setting} = none", statement, f"RESET {setting}"):
+            spark.ask(each)
 
     def _keep_rows(self, command: str, *arguments: str) -> None:
         self._run(command, *arguments)

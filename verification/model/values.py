@@ -95,12 +95,17 @@ def literal(kind: str, value: Any, dialect: str) -> str:
         if dialect == "condition":
             return text if math.isfinite(value) else f"'{text}'"
         return f"CAST('{text}' AS DOUBLE)"
+    if kind.startswith("decimal") and dialect == "datafusion":
+        return f"CAST('{value}' AS {kind})"
     if kind == "date":
         return f"DATE '{value}'"
+    if kind.startswith("timestamp") and dialect == "datafusion":
+        zone = 'Some("UTC")' if kind == "timestamp" else "None"
+        return f"arrow_cast('{value}', 'Timestamp(Microsecond, {zone})')"
     if kind == "timestamp":
         word = "TIMESTAMPTZ" if dialect == "duckdb" else "TIMESTAMP"
-        return f"'{value}'" if dialect == "datafusion" else f"{word} '{value}'"
+        return f"{word} '{value}'"
     if kind == "timestamp_ntz":
         word = "TIMESTAMP_NTZ" if dialect == "spark" else "TIMESTAMP"
-        return f"'{value}'" if dialect == "datafusion" else f"{word} '{value}'"
+        return f"{word} '{value}'"
     return str(value)

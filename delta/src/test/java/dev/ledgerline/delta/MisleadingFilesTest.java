@@ -20,6 +20,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -81,6 +82,17 @@ class MisleadingFilesTest {
         assertThat(Programs.withDeltaRs("delete_row.py", exported)).endsWith(writable ? "[2]\n" : "refused\n[1, 2]\n");
         Delta.sql(exported, "DELETE FROM $T WHERE day = '2026-12-01'");
         assertThat(Delta.rows(exported)).containsExactly("{\"day\":\"2026-12-02\",\"port\":\"a=b\"}");
+    }
+
+    @Test
+    void polarsIsKeptFromANullPartitionWhichItsFiltersLetThrough() throws Exception {
+        commit("port=a%3Db", "DATE '2026-12-02' AS day", "CORRECTED", null);
+        add("port=__HIVE_DEFAULT_PARTITION__", null, "DATE '2026-12-01' AS day", "CORRECTED", null);
+
+        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+
+        assertThat(Delta.rows(exported)).hasSize(2).contains("{\"day\":\"2026-12-01\",\"port\":null}");
+        assertThat(Programs.withDeltaRs("filter_ports.py", exported)).contains("refused");
     }
 
     @Test
@@ -318,15 +330,26 @@ class MisleadingFilesTest {
     }
 
     private void commit(TableDefinition definition, String folder, String columns, String rebaseMode, String stats) {
+        workspace.withLedger(ledger -> ledger.create(Workspace.TABLE, definition));
+        add(folder, "a=b", columns, rebaseMode, stats);
+    }
+
+    private void add(String folder, String port, String columns, String rebaseMode, String stats) {
         workspace.withLedger(ledger -> {
-            Table table = ledger.create(Workspace.TABLE, definition);
+            Table table = ledger.table(Workspace.TABLE);
             File written = workspace.tableFolder().resolve(folder).toFile();
             org.apache.spark.sql.SparkSession spark = Delta.spark().newSession();
             spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", rebaseMode);
             spark.sql("SELECT " + columns).write().parquet(written.toString());
             File file = written.listFiles((parent, name) -> name.endsWith(".parquet"))[0];
             try (ChangeBuilder change = table.newChange()) {
-                change.add(folder + "/" + file.getName(), file.length(), 0, Map.of("port", "a=b"), stats, true);
+                change.add(
+                        folder + "/" + file.getName(),
+                        file.length(),
+                        0,
+                        Collections.singletonMap("port", port),
+                        stats,
+                        true);
                 return table.commit(change.finish(), CommitOptions.NONE);
             }
         });

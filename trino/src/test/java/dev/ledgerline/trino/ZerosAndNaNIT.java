@@ -58,6 +58,19 @@ record ZerosAndNaNIT(Cluster cluster) {
         assertThat(idsWhere("x IN (0, 7) OR id = 9")).containsExactly("1, 2");
     }
 
+    @Test
+    @KnownBug(value = "trino-misses-a-reals-infinity", failsWith = "the rows with a double's infinity")
+    void aListOfDoublesFindsAnInfinity() throws IOException {
+        cluster.create("endless", "x float");
+        cluster.append("endless", "{\"x\":\"Infinity\"}");
+        String count = "SELECT count(*) FROM endless WHERE x IN ";
+
+        assertThat(cluster.rows(count + "(REAL 'Infinity', REAL '1')")).containsExactly("[1]");
+        assertThat(cluster.rows(count + "(infinity(), 1e0)"))
+                .as("the rows with a double's infinity")
+                .containsExactly("[1]");
+    }
+
     private List<String> idsWhere(String filter) {
         return cluster.rows("SELECT array_join(array_agg(id ORDER BY id), ', ') FROM zeros WHERE " + filter).stream()
                 .map(row -> row.substring(1, row.length() - 1))

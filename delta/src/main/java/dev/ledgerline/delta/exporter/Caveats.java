@@ -58,6 +58,13 @@ final class Caveats {
                 "copy the rows of such files with 'ledgerline append', and remove the files");
     }
 
+    void addForNullPartition(String location) {
+        add(
+                Caveat.MAPS_COLUMNS,
+                location + " lies in a null partition, which Polars lets through filters such as !=",
+                "give those rows a partition value");
+    }
+
     /** @param footer null if the file cannot be read */
     void inspect(Store folder, String path, @Nullable StoredFooter footer, boolean hasVector) {
         String location = folder.location() + "/" + path;

@@ -136,6 +136,11 @@ final class ReaderCheck {
                         locationOf(files, row),
                         "has a path that does not give its partition values, so Polars would misread it");
             }
+            for (int i = 0; i < partitionColumns.size(); i++) {
+                if (!partitionValues(files, i).isPresent(row)) {
+                    caveats.addForNullPartition(locationOf(files, row));
+                }
+            }
             for (Leaf leaf : requiredLeaves) {
                 if (mayHoldNulls(leaf, files, row)) {
                     columnsWithNulls.add(leaf.path().get(0));
