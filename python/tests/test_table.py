@@ -224,6 +224,34 @@ class TableTest(rig.Cluster):
         table.append(pd.DataFrame({"v": [{"day": pa.scalar(day)}]}))
         self.assertEqual(table.scan().to_table()["v"].to_pylist(), [{"day": day}])
 
+    def test_numpy_values_that_arrow_would_change_are_refused(self) -> None:
+        np = sys.modules["numpy"]
+        for kind, changed, kept in (
+            (pa.list_(pa.int64()), [np.ma.masked_equal([1, -999], -999)], [np.ma.masked_equal([1], -999)]),
+            (pa.float64(), [np.float16(2.5), 7], [np.float32(0.1), 7]),
+        ):
+            with self.subTest(kind):
+                table = self.new_table(pa.schema([("v", kind)]))
+                self.assertRaises(ledgerline.SchemaError, table.append, pd.Series(changed, dtype=object).to_frame("v"))
+                self.assertEqual(table.append(pd.Series(kept, dtype=object).to_frame("v")), 1)
+
+    def test_a_nested_categorical_is_read_from_several_row_groups(self) -> None:
+        table = self.new_table(pa.schema([("stop", pa.struct([("port", pa.string())]))]))
+        rows = pa.table(
+            {"stop": pa.StructArray.from_arrays([pa.array(["Hull", "Kiel"]).dictionary_encode()], ["port"])}
+        )
+        self.register(table, rows, {"path": "a.parquet"}, row_group_size=1)
+        self.assertEqual(table.scan().to_table().to_pylist(), rows.to_pylist())
+
+    def test_a_footer_has_no_bounds_that_leave_a_nan_out(self) -> None:
+        rows = pa.Table.from_pylist([{"kg": n, "box": {"w": 2.0, "all": [n]}, "id": 1} for n in (1.0, float("nan"))])
+        rows = rows.append_column("m", pa.array([[("a", float("nan"))], None], pa.map_(pa.string(), pa.float32())))
+        table = self.new_table(rows.schema)
+        table.append(rows)
+        group = pq.read_metadata(self.location(table) / table.files()[0].path).row_group(0)
+        self.assertEqual([group.column(i).is_stats_set for i in range(6)], [False, True, False, True, True, False])
+        self.assertNotIn("notice", self.command("verify", table.name, "--data").lower())
+
     def test_an_index_with_data_is_never_dropped(self) -> None:
         table = self.new_table(pa.schema([("id", pa.int64()), ("wall", pa.timestamp("us"))]))
         series = pd.DataFrame({"id": [1, 2]}, pd.date_range("2026-12-01", periods=2))

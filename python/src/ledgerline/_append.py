@@ -21,7 +21,7 @@ from ._folder import Folder, open_folder, store_errors
 from ._keys import MAX_FILE_KEYS, keys
 from ._routes import TableRoutes, target
 from ._schema import Column, columns_of, find
-from ._statistics import statistics
+from ._statistics import leaves_without_nan, statistics
 from ._transport import Request, is_json
 from .errors import ConflictError, ForbiddenError, OutcomeUnknownError, SchemaError
 
@@ -107,7 +107,10 @@ def _store(
     folder: Folder, file: _NewFile, columns: Sequence[Column], key_columns: Sequence[Column], now_millis: int
 ) -> dict[str, Any]:
     sink = pa.BufferOutputStream()
-    with pq.ParquetWriter(sink, file.rows.schema, compression="snappy", store_schema=False) as writer:
+    bounded = leaves_without_nan(file.rows)
+    with pq.ParquetWriter(
+        sink, file.rows.schema, compression="snappy", store_schema=False, write_statistics=bounded
+    ) as writer:
         writer.write_table(file.rows)
         writer.add_key_value_metadata(_checksums.BLANK_CLAIM)
     content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))

@@ -9,7 +9,8 @@ import pyarrow.parquet as pq
 from ._checksums import REMEDY, require_sound
 from ._conform import from_stored
 from ._folder import open_folder, store_errors
-from ._schema import Column, arrow_schema, is_list
+from ._schema import Column, arrow_schema
+from ._statistics import leaves_of
 from ._values import micros_of, value_of
 from ._vectors import deleted_mask
 from .errors import BadRequestError, CorruptError, SchemaError
@@ -78,7 +79,11 @@ def _require_stored_names(content: pa.Buffer, columns: Sequence[Column]) -> None
 def _decode(content: pa.Buffer, wanted: set[str]) -> pa.Table:
     def rows_in(int96_unit: str) -> pa.Table:
         reader = pq.ParquetFile(content, coerce_int96_timestamp_unit=int96_unit, page_checksum_verification=True)
-        return reader.read([name for name in reader.schema_arrow.names if name.lower() in wanted])
+        names = [name for name in reader.schema_arrow.names if name.lower() in wanted]
+        if reader.num_row_groups < 2 or not names:
+            return reader.read(names)
+        # In one reading, pyarrow cannot join the dictionaries of nested columns.
+        return pa.concat_tables([reader.read_row_group(group, names) for group in range(reader.num_row_groups)])
 
     rows = rows_in("us")
     footer = pq.read_metadata(pa.BufferReader(content))
@@ -106,14 +111,7 @@ def _has_legacy_calendar(metadata: dict[bytes, bytes], has_int96: bool) -> bool:
 
 def _times(rows: pa.Table) -> Iterator[tuple[str, pa.ChunkedArray]]:
     """The dates and timestamps at any depth, each with its column's name."""
-    pending = list(zip(rows.column_names, rows.columns, strict=True))
-    while pending:
-        name, array = pending.pop()
-        if pa.types.is_struct(array.type):
-            pending += [(name, child) for child in array.flatten()]
-        elif pa.types.is_map(array.type):
-            pending.append((name, pa.chunked_array([each.values for each in array.chunks], array.type.field(0).type)))
-        elif is_list(array.type):
-            pending.append((name, pc.list_flatten(array)))
-        elif pa.types.is_date(array.type) or pa.types.is_timestamp(array.type):
-            yield name, array
+    for name, column in zip(rows.column_names, rows.columns, strict=True):
+        for leaf in leaves_of(column):
+            if pa.types.is_date(leaf.type) or pa.types.is_timestamp(leaf.type):
+                yield name, leaf

@@ -51,24 +51,29 @@ def _require_unchanged(values: Any, name: str, kind: pa.DataType) -> None:
     if values.dtype == "category":
         values, kind = values.cat.remove_unused_categories().cat.categories, kind.value_type
     if values.dtype == object and not pa.types.is_string(kind):
-        for value in values.dropna():
-            _require_fit(value, name, kind)
+        for value, converted in zip(values, pa.array(values, kind, from_pandas=True), strict=True):
+            _require_fit(value, name, converted)
 
 
-def _require_fit(value: Any, path: str, kind: pa.DataType) -> None:
+def _require_fit(value: Any, path: str, converted: pa.Scalar) -> None:
+    kind = converted.type
+    if isinstance(value, sys.modules["numpy"].ma.MaskedArray) and value.mask.any():
+        raise SchemaError(f"'{path}' has a masked array, whose hidden values Arrow would store. Use its tolist().")
     if isinstance(value, pa.Scalar) or sys.modules["pandas"].isna(value) is True:
         return
     if pa.types.is_struct(kind):
         for member in kind:
             inner = value.get(member.name, value.get(member.name.encode()))
-            _require_fit(inner, f"{path}.{member.name}".removeprefix("."), member.type)
+            _require_fit(inner, f"{path}.{member.name}".removeprefix("."), converted[member.name])
     elif pa.types.is_list(kind):
-        for inner in value:
-            _require_fit(inner, path, kind.value_type)
+        for inner, element in zip(value, converted, strict=True):
+            _require_fit(inner, path, element)
     elif (given := _kind_of_value(value)) != (held := _kind_of_type(kind)):
         raise SchemaError(f"'{path}' mixes {held} with {given}. Convert them to one kind.")
     elif getattr(value, "nanosecond", 0):
         raise SchemaError(f"'{path}' has {value}, which is finer than a microsecond. Round it first.")
+    elif (pa.types.is_floating(kind) or pa.types.is_integer(kind)) and converted.as_py() != value:
+        raise SchemaError(f"'{path}' has {value}, which Arrow would make {converted}. Convert its numbers to one type.")
 
 
 def _kind_of_value(value: Any) -> str:
