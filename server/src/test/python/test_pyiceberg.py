@@ -39,6 +39,22 @@ PARTITIONS: dict[str, tuple[pa.DataType, list[object], list[object]]] = {
 }
 
 
+def known_bug(
+    name: str, kind: type[Exception], fails_with: str
+) -> Callable[[Callable[[Any], None]], Callable[[Any], None]]:
+    """Skips a test while it fails as its file in journal/bugs says. Any other outcome is a failure."""
+
+    def mark(test: Callable[[Any], None]) -> Callable[[Any], None]:
+        def run(case: unittest.TestCase) -> None:
+            with case.assertRaisesRegex(kind, fails_with, msg=f"The known bug {name} no longer shows so."):
+                test(case)
+            case.skipTest(f"Failed as expected, for the known bug {name}")
+
+        return run
+
+    return mark
+
+
 def call(method: str, route: str, body: object = None) -> dict[str, Any]:
     data = None if body is None else json.dumps(body).encode()
     with urllib.request.urlopen(urllib.request.Request(f"{COORDINATOR}/v1/tables/{route}", data, method=method)) as got:
@@ -343,7 +359,7 @@ class NullListsTest(unittest.TestCase):
         for name in ("*", "order", "ORDER.Boxes", "order.boxes.w", "order.boxes.element.w"):
             self.assertRaisesRegex(BadRequestError, "null list", read, name)
 
-    @unittest.expectedFailure  # journal/bugs/pyiceberg-null-lists.md
+    @known_bug("pyiceberg-null-lists", BadRequestError, "has an empty list or map of structs")
     def test_lists_that_are_truly_empty_are_appended_without_a_property(self) -> None:
         table, (_, empty, _) = self.cases()[0]
         table.load().append(empty)
@@ -649,7 +665,7 @@ class PyIcebergTest(unittest.TestCase):
                 else:
                     self.assertRaisesRegex(BadRequestError, "'port' as a categorical", scan.to_arrow)
 
-    @unittest.expectedFailure  # journal/bugs/pyiceberg-like-on-categoricals.md
+    @known_bug("pyiceberg-like-on-categoricals", pa.ArrowNotImplementedError, "starts_with")
     def test_like_finds_the_rows_of_a_categorical_column(self) -> None:
         table = Fixture({"port": "string"}, [])
         table.add(pa.table({"port": pa.array(["Hull", "Leith"]).dictionary_encode()}))
@@ -684,7 +700,7 @@ class PyIcebergTest(unittest.TestCase):
 
         self.assertEqual(table.load().scan().count(), 5)
 
-    @unittest.expectedFailure  # journal/bugs/pyiceberg-extra-column.md
+    @known_bug("pyiceberg-extra-column", ValueError, "Could not find field with name: extra")
     def test_a_column_that_the_table_lacks_is_ignored(self) -> None:
         table = Fixture({"id": "long"}, [])
         table.add(pa.table({"id": [1], "extra": [2]}))
@@ -743,7 +759,7 @@ class PyIcebergTest(unittest.TestCase):
         self.assertFalse(loaded.catalog.table_exists(("other", loaded.name()[-1])))
         self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan().to_arrow)
 
-    @unittest.expectedFailure  # journal/bugs/iceberg-handle-outlives-a-drop.md
+    @known_bug("iceberg-handle-outlives-a-drop", AssertionError, "BadRequestError not raised")
     def test_an_old_table_is_refused_even_after_its_catalog_has_loaded_the_new_one(self) -> None:
         loaded = self.load_and_replace()
         loaded.catalog.load_table(loaded.name())
