@@ -8,10 +8,10 @@ Fixed. The rest of the review's lead 8, after [Iceberg's appends](iceberg-append
 
 **Cause.** `cp`, pyarrow and DuckDB sync nothing, and the command only read their files.
 
-**Fix.** `ForeignFiles` syncs each file and the folders above it, for both ways in. The row commands, Spark and Python already sync what they write.
+**Fix.** `ForeignFiles` syncs each file and the folders above it, for both ways in. An import does so for Delta's files that have changed within the hour. The row commands, Spark and Python already sync what they write.
 
-**Test.** `RepeatedRegistrationTest.aRegisteredFileIsSyncedWithItsNewFolders` records the process's syncs.
+**Test.** `RepeatedRegistrationTest.aRegisteredFileIsSyncedWithItsNewFolders` and `LogReplayTest.anImportSyncsTheFilesThatDeltaHasJustWritten` record the process's syncs.
 
-**Cost.** Two syncs a file, side by side. None on S3.
+**Cost.** Two syncs a file, side by side. An import also asks each file's date. None on S3.
 
 **Not chosen.** Syncing in every commit: a coordinator opens no data file for a plain commit, which may list millions. That writer stores its files, and so syncs them.

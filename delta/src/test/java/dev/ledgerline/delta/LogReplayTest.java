@@ -10,15 +10,22 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.disk.Syncs;
 import dev.ledgerline.core.run.DeletedRows;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
+import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.delta.parquet.ParquetOutput;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +45,13 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.sql.delta.actions.DeletionVectorDescriptor;
+import org.apache.spark.sql.delta.deletionvectors.RoaringBitmapArray;
+import org.apache.spark.sql.delta.deletionvectors.RoaringBitmapArrayFormat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +137,48 @@ class LogReplayTest {
 
         assertThat(workspace.describe().definition().schema().get(0).physicalName())
                 .isEqualTo(nameInFiles);
+    }
+
+    @Test
+    void anImportSyncsTheFilesThatDeltaHasJustWritten() throws IOException {
+        Path file = Files.writeString(source.resolve("fresh"), "x").toRealPath();
+        commit(1, add("fresh", 1));
+
+        assertThat(Syncs.during(() -> workspace.importFrom(source))).contains(file.toString());
+    }
+
+    @Test
+    void aCopyIsNotedForVacuumUntilItsImportHasCommitted() throws IOException {
+        workspace.importFrom(source);
+        MessageType schema = MessageTypeParser.parseMessageType("message row { optional int64 n; }");
+        Group row = new SimpleGroup(schema).append("n", 1L);
+        long size = ParquetOutput.write(
+                Stores.open(source.toString()), "a", schema, Map.of(), 1 << 20, List.of(row, row)::forEach);
+        RoaringBitmapArray deleted = new RoaringBitmapArray();
+        deleted.add(0);
+        byte[] bitmap = deleted.serializeAsByteArray(RoaringBitmapArrayFormat.Portable());
+        commit(
+                1,
+                "{'add':{'path':'a','size':%s,'deletionVector':{'storageType':'i','pathOrInlineDv':'%s','sizeInBytes':%s,'cardinality':1}}}"
+                        .formatted(
+                                size,
+                                DeletionVectorDescriptor.inlineInLog(bitmap, 1).pathOrInlineDv(),
+                                bitmap.length));
+        Store table = Stores.open(workspace.tableFolder().toString());
+
+        assertThatThrownBy(() -> workspace.importFrom(source, null, sorted -> {
+                    if (sorted > 0) {
+                        throw LedgerlineException.busy("The import is stopped.");
+                    }
+                }))
+                .hasMessageContaining("is stopped");
+        List<String> left = table.list("_staging/", "", 10);
+        workspace.importFrom(source);
+
+        assertThat(left).hasSize(1).isEqualTo(table.list("_staging/", "", 10));
+        assertThat(new WriteNotes(table, Platform.system())
+                        .pathsIn(left.get(0), workspace.describe().id()))
+                .containsExactly(workspace.files().firstKey());
     }
 
     @Test

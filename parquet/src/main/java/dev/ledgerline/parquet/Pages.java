@@ -107,7 +107,7 @@ public record Pages(MemoryBudget memory, Use use, Store store, String name, Sema
     }
 
     /** Parquet's own reader would allocate up to 100 MB for a bound whose length is damaged. */
-    private static PageHeader nextHeader(InputStream in, int longestBoundBytes) throws IOException {
+    public static PageHeader nextHeader(InputStream in, int longestBoundBytes) throws IOException {
         PageHeader header = new PageHeader();
         try {
             header.read(new Thrift(in, in.available(), longestBoundBytes));

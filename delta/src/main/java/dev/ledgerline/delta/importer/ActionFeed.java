@@ -70,7 +70,7 @@ final class ActionFeed {
         dataFiles.checkColumnIds(name);
         lines.raw("{\"add\":{\"path\":").string(add.path()).raw(",\"size\":");
         if (add.deleted() == null) {
-            dataFiles.spares().keep(add.path());
+            dataFiles.keep(add.path());
             lines.number(add.fields().path("size").asLong(-1)).raw(",\"root\":").string(root);
         } else {
             lines.number(dataFiles.copyWithout(name, add.deleted(), add.path()));

@@ -5,6 +5,7 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.disk.ForeignFiles;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.delta.log.DeletionVector;
 import dev.ledgerline.delta.parquet.ParquetInput;
@@ -27,17 +28,25 @@ final class DataFiles {
     private final Store source;
     private final Store target;
     private final Spares spares;
+    private final Consumer<String> beforeCopy;
     private final long rowGroupBytes;
     private final Map<Integer, String> namesById = new HashMap<>();
     private final List<Field> columns;
 
     /** @param mappedById whether Delta's readers find the source's columns by id, where Ledgerline's go by name */
     DataFiles(
-            Store source, Store target, Spares spares, TableDefinition table, boolean mappedById, long rowGroupBytes) {
+            Store source,
+            Store target,
+            Spares spares,
+            Consumer<String> beforeCopy,
+            TableDefinition table,
+            boolean mappedById,
+            long rowGroupBytes) {
         this.source = source;
         this.columns = table.schema();
         this.target = target;
         this.spares = spares;
+        this.beforeCopy = beforeCopy;
         this.rowGroupBytes = rowGroupBytes;
         for (Field field : Fields.all(table.schema())) {
             if (mappedById && field.mappingId() > 0) {
@@ -48,6 +57,12 @@ final class DataFiles {
 
     Spares spares() {
         return spares;
+    }
+
+    /** Secures a file that stays in Delta's folder against a power cut, and against Delta's vacuum. */
+    void keep(String name) {
+        ForeignFiles.makeDurableIfNew(source, name);
+        spares.keep(name);
     }
 
     /** Refuses a file in which going by name would read other columns than going by id. */
@@ -73,6 +88,7 @@ final class DataFiles {
         ParquetInput file = new ParquetInput(source, name);
         Map<String, String> metadata = new HashMap<>(file.metadata());
         metadata.remove("writer.model.name");
+        beforeCopy.accept(copyName);
         return ParquetOutput.write(
                 target, copyName, file.schema(), metadata, rowGroupBytes, copy -> copyRows(file, deleted, copy));
     }

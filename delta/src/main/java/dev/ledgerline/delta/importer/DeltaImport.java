@@ -22,6 +22,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
+import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.delta.log.LogFile;
 import dev.ledgerline.delta.log.LogListing;
 import dev.ledgerline.delta.log.LogMark;
@@ -34,6 +35,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,9 @@ public final class DeltaImport {
     private TableDefinition definition;
 
     private @Nullable Spares spares;
+
+    /** By these vacuum finds the copies of an import that does not commit. */
+    private final Queue<String> noteNames = new ConcurrentLinkedQueue<>();
 
     /**
      * The table afterwards, how many adds and removes this run committed, and the rules for writers that it lacks.
@@ -237,6 +243,9 @@ public final class DeltaImport {
                     "Another import into '" + table.name() + "' has overtaken this one, which committed no files.",
                     version);
         }
+        if (!noteNames.isEmpty()) {
+            new WriteNotes(table.folder(), resources.platform()).withdraw(List.copyOf(noteNames));
+        }
         return new Result(
                 version,
                 log.newestVersion(),
@@ -255,7 +264,7 @@ public final class DeltaImport {
         try (ChangeBuilder builder = table.newChange(ActionSchema.ofDeltaLog(definition))) {
             long expiry =
                     resources.platform().nowMillis() - definition.retention().toMillis();
-            return sortInto(builder, table.folder())
+            return sortInto(builder, table)
                     .run(wholeLog, table.read(At.newest()).files(), expiry);
         }
     }
@@ -280,16 +289,24 @@ public final class DeltaImport {
             // The table may have widened a column, and Delta not.
             ActionSchema schema = ActionSchema.ofDeltaLog(definition).forUnstatedVersion();
             try (ChangeBuilder builder = new ChangeBuilder(schema, runs, 0, resources)) {
-                sorted = actions.apply(sortInto(builder, table.folder()));
+                sorted = actions.apply(sortInto(builder, table));
             }
             return new Difference(definition, held, table::newRun, new Workers(resources).bytesEach(), onlyMovesRows)
                     .of(sorted, runs);
         }
     }
 
-    private LogSort sortInto(ChangeBuilder builder, Store folder) {
+    private LogSort sortInto(ChangeBuilder builder, Table table) {
+        WriteNotes notes = new WriteNotes(table.folder(), resources.platform());
+        String tableId = table.describe(At.newest()).id();
         DataFiles dataFiles = new DataFiles(
-                source, folder, spares(), definition, header.mapsColumnsById(), new Workers(resources).bytesEach() / 2);
+                source,
+                table.folder(),
+                spares(),
+                copy -> noteNames.addAll(notes.write(tableId, List.of(copy))),
+                definition,
+                header.mapsColumnsById(),
+                new Workers(resources).bytesEach() / 2);
         return new LogSort(definition, dataFiles, times, builder, resources, progress);
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.delta.parquet;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.parquet.PageCodecs;
+import dev.ledgerline.parquet.Pages;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +19,6 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ final class ColumnPages implements PageReader {
     @Override
     public @Nullable DictionaryPage readDictionaryPage() {
         try {
-            PageHeader header = Util.readPageHeader(in);
+            PageHeader header = Pages.nextHeader(in, 0);
             if (!header.isSetDictionary_page_header()) {
                 nextHeader = header;
                 return null;
@@ -66,7 +66,7 @@ final class ColumnPages implements PageReader {
     public @Nullable DataPage readPage() {
         try {
             while (valuesLeft > 0) {
-                PageHeader header = nextHeader != null ? nextHeader : Util.readPageHeader(in);
+                PageHeader header = nextHeader != null ? nextHeader : Pages.nextHeader(in, 0);
                 nextHeader = null;
                 byte[] body = body(header);
                 if (header.isSetData_page_header() || header.isSetData_page_header_v2()) {
