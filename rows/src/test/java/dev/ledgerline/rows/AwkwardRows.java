@@ -91,7 +91,7 @@ final class AwkwardRows {
             "id + 1 %s 20",
             "20 %s id",
             "ratio %s 0.1",
-            "ratio %s 0.1e0",
+            "ratio %s 0.1::DOUBLE",
             "fee::DECIMAL(38,0) %s 3",
             "fee %s 2.5e0",
             "TRY_CAST(kg AS INTEGER) %s 2",

@@ -175,6 +175,33 @@ class ExactLiteralsTest {
     }
 
     @Test
+    void aNumberWithAnExponentSpellsAFloatToo() {
+        assertAllHold(
+                "tenth = 1e-01 AND -tenth = -1E-1 AND tenth BETWEEN 1e-1 AND 1.0e-1",
+                "tenth IN (1e3, 0.1) AND tenth IN [5.0000001e-1, 0.1] AND tenth IN (SELECT 1e-1)",
+                "half < 5.0000001e-1 AND half < 1e300 AND tenth = 1e-1 AND id / 20 = 1e-1",
+                "tenth BETWEEN -1e300 AND 0.1",
+                "half < 1e300",
+                "half < 0.50000001 AND id / 1 < 1" + "0".repeat(50),
+                "tenth * 1e0 > 1e-1 AND tenth::DOUBLE > 1e-1 AND tenth > 1e-1::DOUBLE");
+        assertThat(delete("tenth NOT IN (1e-05, 0.1)").matchedRows()).isZero();
+    }
+
+    @Test
+    void aTimeKeepsItsOffsetInsideANestedValue() {
+        assertThat(List.of(
+                        "{seen: %s}::STRUCT(n INTEGER, SEEN TIMESTAMP)",
+                        "[{seen: %s}, NULL]::STRUCT(seen TIMESTAMP)[]",
+                        "[[], [%s, NULL]]::TIMESTAMP[][]",
+                        "if(id = 2, %s, NULL)::TIMESTAMP",
+                        "[{n: 1, seen: %s}, {n: 0.5, seen: NULL}]::STRUCT(n DOUBLE, seen TIMESTAMP)[]",
+                        "MAP {'a': %s}::MAP(VARCHAR, TIMESTAMP)"))
+                .allSatisfy(value -> assertThatThrownBy(
+                                () -> select(value.formatted("'2026-12-01 08:00:00+02'") + " IS NULL"), "%s", value)
+                        .hasMessageContaining("would lose its offset"));
+    }
+
+    @Test
     void aBoundThatIsFinerThanADoubleIsExact() {
         assertAllHold(
                 "pow(id, 53) < 9007199254740993",

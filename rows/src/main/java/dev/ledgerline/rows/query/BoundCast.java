@@ -1,9 +1,11 @@
 package dev.ledgerline.rows.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,25 +100,61 @@ record BoundCast(JsonNode operand, String from, JsonNode toType, boolean isImpli
     private void split(JsonNode value, JsonNode source, JsonNode target, List<BoundCast> casts) {
         List<JsonNode> sources = membersOf(source);
         List<JsonNode> targets = membersOf(target);
-        if (sources.isEmpty() || sources.size() != targets.size()) {
+        JsonNode parts = value.path("children");
+        List<JsonNode> choices = target.toString().contains("TIMESTAMP") ? choicesOf(value) : List.of();
+        if (!choices.isEmpty()) {
+            choices.forEach(choice ->
+                    split(choice, choice.has("return_type") ? choice.path("return_type") : source, target, casts));
+        } else if (sources.isEmpty() || targets.isEmpty()) {
             casts.add(new BoundCast(value, source.path("id").asText(), target, isImplied, role, function));
         } else if (functionOf(value).equals("list_value")) {
-            value.path("children").forEach(element -> split(element, sources.get(0), targets.get(0), casts));
+            parts.forEach(element -> split(element, sources.get(0), targets.get(0), casts));
+        } else if (functionOf(value).equals("map") && target.path("id").asText().equals("MAP")) {
+            for (int side = 0; side < parts.size(); side++) {
+                for (JsonNode element : parts.path(side).path("children")) {
+                    split(
+                            element,
+                            membersOf(sources.get(0)).get(side),
+                            membersOf(targets.get(0)).get(side),
+                            casts);
+                }
+            }
         } else {
             boolean isSpelledOut = functionOf(value).matches("row|struct_pack");
             for (int i = 0; i < sources.size(); i++) {
-                String name =
-                        source.at("/type_info/child_types/" + i + "/first").asText();
-                JsonNode member = targets.get(i);
-                for (JsonNode named : target.at("/type_info/child_types")) {
-                    if (!name.isEmpty()
-                            && name.equalsIgnoreCase(named.path("first").asText())) {
-                        member = named.path("second");
-                    }
-                }
-                split(isSpelledOut ? value.path("children").path(i) : value, sources.get(i), member, casts);
+                split(isSpelledOut ? parts.path(i) : value, sources.get(i), counterpart(source, i, target), casts);
             }
         }
+    }
+
+    /** The expressions of which one is passed on as the value of this. */
+    private static List<JsonNode> choicesOf(JsonNode value) {
+        return switch (value.path("type").asText()) {
+            case "OPERATOR_COALESCE" -> value.path("children").valueStream().toList();
+            case "OPERATOR_CAST" ->
+                value.path("return_type").toString().contains("VARCHAR") ? List.of(value.at("/children/0")) : List.of();
+            case "CASE_EXPR" ->
+                Stream.concat(
+                                value.path("case_checks").valueStream().map(check -> check.path("then_expr")),
+                                Stream.of(value.path("else_expr")))
+                        .toList();
+            default -> List.of();
+        };
+    }
+
+    /** The type that a member is cast to: by its name if both types have names, and otherwise by its position. */
+    private static JsonNode counterpart(JsonNode source, int member, JsonNode target) {
+        String name = source.at("/type_info/child_types/" + member + "/first").asText();
+        if (name.isEmpty()
+                || target.at("/type_info/child_types/0/first").asText().isEmpty()) {
+            return membersOf(target).stream().skip(member).findFirst().orElse(MissingNode.getInstance());
+        }
+        return target.at("/type_info/child_types")
+                .valueStream()
+                .filter(named -> name.equalsIgnoreCase(named.path("first").asText()))
+                .map(named -> named.path("second"))
+                .findFirst()
+                .orElse(MissingNode.getInstance());
     }
 
     private static List<JsonNode> membersOf(JsonNode type) {

@@ -22,6 +22,8 @@ public final class ExactLiterals {
             Pattern.DOTALL);
     private static final Pattern UTC = Pattern.compile("(?i)\\s*(Z|(Etc/)?(UTC|GMT))?\\s*([-+][0:]+)?\\s*");
 
+    private static final Pattern EXPONENT = Pattern.compile("[\\d.][eE][-+]?\\d");
+
     private ExactLiterals() {}
 
     /** The user's query, with the casts that make it exact. */
@@ -41,15 +43,20 @@ public final class ExactLiterals {
     /** Empty if the statement is exact as it is, or does not bind, which running it will report. */
     private static Optional<JsonNode> changed(Engine engine, String sql) {
         Optional<JsonNode> plan = Introspection.boundPlan(engine, sql);
-        if (plan.isPresent() && !mayRoundNumbers(plan.get())) {
-            return Optional.empty();
-        }
         JsonNode tree = Introspection.parse(engine, sql);
         Edits standIns = plan.isPresent() ? new Edits() : LocalFileStandIns.of(engine, tree);
-        if (plan.isEmpty()
-                && planOf(engine, standIns.applyTo(tree))
-                        .filter(ExactLiterals::mayRoundNumbers)
-                        .isEmpty()) {
+        List<BoundCast> casts = plan.or(() -> planOf(engine, standIns.applyTo(tree)))
+                .map(BoundCast::allIn)
+                .orElse(List.of());
+        casts.forEach(ExactLiterals::judge);
+        if (EXPONENT.matcher(sql).find() && casts.stream().anyMatch(FloatingNumbers.WIDENS_FLOAT)) {
+            Edits plain = FloatingNumbers.withoutExponents(engine, tree, standIns);
+            if (!plain.isEmpty()) {
+                JsonNode respelled = plain.applyTo(tree);
+                return changed(engine, Introspection.unparse(engine, respelled)).or(() -> Optional.of(respelled));
+            }
+        }
+        if (casts.stream().noneMatch(FloatingNumbers::mayRound)) {
             return Optional.empty();
         }
         Edits edits = FloatingNumbers.editsOf(engine, tree, standIns);
@@ -59,13 +66,6 @@ public final class ExactLiterals {
 
     private static Optional<JsonNode> planOf(Engine engine, JsonNode tree) {
         return Introspection.boundPlan(engine, Introspection.unparse(engine, tree));
-    }
-
-    /** Refuses the losses that no cast can prevent. */
-    private static boolean mayRoundNumbers(JsonNode plan) {
-        List<BoundCast> casts = BoundCast.allIn(plan);
-        casts.forEach(ExactLiterals::judge);
-        return casts.stream().anyMatch(FloatingNumbers::mayRound);
     }
 
     /** No edit reaches a number in SQL that the statement holds as text. */

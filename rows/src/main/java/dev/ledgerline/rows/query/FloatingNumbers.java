@@ -29,7 +29,7 @@ final class FloatingNumbers {
     private static final Predicate<BoundCast> NARROWS =
             cast -> cast.to().equals("FLOAT") && !cast.from().equals("FLOAT");
     private static final Predicate<BoundCast> IS_OWN = cast -> cast.function().equals(MARK);
-    private static final Predicate<BoundCast> WIDENS_FLOAT =
+    static final Predicate<BoundCast> WIDENS_FLOAT =
             IS_OWN.negate().and(cast -> cast.from().equals("FLOAT") && cast.to().equals("DOUBLE"));
     private static final Predicate<BoundCast> ROUNDS_TO_DOUBLE =
             cast -> cast.to().equals("DOUBLE") && !cast.from().matches("FLOAT|DOUBLE");
@@ -78,6 +78,39 @@ final class FloatingNumbers {
         return bind(engine, standIns.applyTo(tree))
                 .map(original -> new FloatingNumbers(engine, tree, standIns, original).find())
                 .orElseGet(Edits::new);
+    }
+
+    /** Takes the exponents out of the numbers that are compared with a float, which then mean what they would without. */
+    static Edits withoutExponents(Engine engine, JsonNode tree, Edits standIns) {
+        Predicate<Numeral> isDoubtful = numeral -> numeral.isDouble() && numeral.isComparedAsItIs();
+        Syntax syntax = new Syntax(engine);
+        Edits asDecimals = new Edits().putAll(standIns);
+        new Numerals(engine, tree)
+                .groups().stream()
+                        .flatMap(List::stream)
+                        .filter(isDoubtful)
+                        .forEach(numeral -> asDecimals.put(numeral.node(), syntax.inside("0.5")));
+        Edits edits = new Edits();
+        bind(engine, asDecimals.applyTo(tree)).ifPresent(original -> {
+            FloatingNumbers numbers = new FloatingNumbers(engine, tree, asDecimals, original);
+            numbers.trialsOf(isDoubtful)
+                    .filter(trial -> numbers.meetsFloat(trial.binding))
+                    .flatMap(trial -> trial.group.stream().filter(isDoubtful))
+                    .forEach(numeral ->
+                            plainSpelling(numeral).ifPresent(text -> edits.put(numeral.node(), syntax.inside(text))));
+        });
+        return edits;
+    }
+
+    /** Quotes hold a number of any size, but only as an operand itself. */
+    private static Optional<String> plainSpelling(Numeral numeral) {
+        String quoted = "'" + numeral.value() + "'";
+        if (Numeral.spellsAFloat(numeral.value())) {
+            return Optional.of(quoted + "::FLOAT");
+        }
+        return numeral.enclosing().get(0).path("type").asText().startsWith("COMPARE_")
+                ? Optional.of(quoted)
+                : Optional.of(numeral.value().toPlainString()).filter(digits -> digits.length() <= Numeral.MOST_DIGITS);
     }
 
     static LedgerlineException refusal(String number, String type) {

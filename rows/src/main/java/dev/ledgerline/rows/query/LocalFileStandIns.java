@@ -56,6 +56,10 @@ final class LocalFileStandIns {
         } else if (type.equals("BASE_TABLE") && !queryNames.contains(name)) {
             // DuckDB takes the first word of the file's name.
             replaceIfFile(node, name.replaceFirst("(?s)(.*/)?\\.*([^.]*).*", "$2"));
+        } else if (node.at("/literal/kind").asText().equals("INTEGER")
+                && node.at("/literal/text").asText().length() > Numeral.MOST_DIGITS) {
+            // Nor can DuckDB write down so long a number.
+            edits.put(node, syntax.inside("0"));
         } else {
             node.forEach(this::replaceFiles);
         }

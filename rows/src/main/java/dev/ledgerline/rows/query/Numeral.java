@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param enclosing the expressions around it, from the innermost
  */
 record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
+    /** Of a decimal. */
+    static final int MOST_DIGITS = 38;
+
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
 
     static @Nullable BigDecimal parse(@Nullable String text) {
@@ -29,13 +32,36 @@ record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
         return spells(number, Double.parseDouble(number.toString()));
     }
 
+    /** To DuckDB, a bare number with an exponent is a double. */
+    boolean isDouble() {
+        return node.at("/literal/kind").asText().equals("NUMERIC")
+                && node.at("/literal/text").asText().matches(".*[eE].*");
+    }
+
+    /** Whether it stands in a comparison, with no cast or computation in between. */
+    boolean isComparedAsItIs() {
+        for (JsonNode expression : enclosing) {
+            String name = expression
+                    .path("function_name")
+                    .asText(expression.path("type").asText());
+            if (name.matches("COMPARE_.*|.*contains")
+                    || expression.path("subquery_type").asText().equals("ANY")) {
+                return true;
+            } else if (!name.matches(
+                    "list_value|row|struct_pack|unnest|SUBQUERY|CASE_EXPR|OPERATOR_COALESCE|ARRAY_CONSTRUCTOR")) {
+                return false;
+            }
+        }
+        return false;
+    }
+
     boolean isFinerThanFloat() {
-        return !spellsAFloat(value);
+        return !isDouble() && !spellsAFloat(value);
     }
 
     /** Whether it spells a float that is another number, so that it must not be widened. */
     boolean needsItsFloat() {
-        return spellsAFloat(value) && Float.parseFloat(value.toString()) != nearest();
+        return !isDouble() && spellsAFloat(value) && Float.parseFloat(value.toString()) != nearest();
     }
 
     boolean isInStatedCast() {

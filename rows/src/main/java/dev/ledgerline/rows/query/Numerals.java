@@ -135,12 +135,11 @@ final class Numerals {
                         .get(0));
     }
 
-    /** Bare, a number with an exponent is a double already. */
     private static @Nullable BigDecimal literalOf(JsonNode node) {
         String text = node.at("/literal/text").asText();
         return switch (node.at("/literal/kind").asText()) {
             case "STRING" -> Numeral.parse(text);
-            case "INTEGER", "NUMERIC" -> text.matches(".*[eE].*") ? null : Numeral.parse(text.replace("_", ""));
+            case "INTEGER", "NUMERIC" -> Numeral.parse(text.replace("_", ""));
             default -> null;
         };
     }
