@@ -2,7 +2,9 @@ package dev.ledgerline.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.Actions;
@@ -121,6 +123,34 @@ class OptimizeTest {
 
         assertThat(cluster.rows.optimize("t", null, 4 * fileBytes - fileBytes / 2, null))
                 .isEqualTo(new OptimizeReport(11, 8, 2, 0));
+    }
+
+    @Test
+    void aRunWhoseVersionExpiresGoesOnFromTheNewest() throws IOException {
+        assertThat(optimizeWhileVersionsExpire(1).packedFiles()).isEqualTo(4);
+        assertThat(cluster.livePaths("t")).hasSize(1);
+        assertThat(cluster.select("SELECT count(*), count(DISTINCT id) FROM t")).containsExactly("(8, 8)");
+    }
+
+    @Test
+    @KnownBug(value = "optimize-outlasted-the-retention", failsWith = "the failure of the run")
+    void aRunEndsEvenIfEveryBatchOutlastsTheRetention() {
+        assertThat(catchThrowable(() -> optimizeWhileVersionsExpire(100)))
+                .as("the failure of the run")
+                .isNull();
+    }
+
+    private OptimizeReport optimizeWhileVersionsExpire(int times) throws IOException {
+        addFiles(0, 4);
+        AtomicInteger looks = new AtomicInteger();
+        return optimizeBehind(call -> {
+            if (call.is("GET", ".*/merges") && looks.incrementAndGet() <= times) {
+                cluster.commit("t", nameOf(0), null);
+                cluster.commit("t", nameOf(1), null);
+                cluster.expireAllButTheNewestVersion("t");
+            }
+            return call.forward();
+        });
     }
 
     private OptimizeReport optimizeBehind(Proxy.Script script) throws IOException {

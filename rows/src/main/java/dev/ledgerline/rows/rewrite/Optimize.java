@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableInfo;
@@ -22,6 +23,10 @@ public final class Optimize {
     /** No batch is as large, and its multiples do not overflow. */
     private static final long MOST_TARGET_BYTES = 1L << 50;
 
+    private static final int MOST_FRUITLESS_PLANS = 3;
+
+    private OptimizeReport done = new OptimizeReport(0, 0, 0, 0);
+
     private Optimize() {}
 
     /**
@@ -37,6 +42,28 @@ public final class Optimize {
         }
         TableInfo read = named.describe();
         TableClient table = named.withId(read.id()).withDeletionVectors();
+        Optimize run = new Optimize();
+        for (int fruitless = 0; ; read = table.describe()) {
+            long packed = run.done.packedFiles();
+            try {
+                run.pack(table, read, where, targetBytes, author);
+                return run.done;
+            } catch (LedgerlineException e) {
+                // What others have done since that version is no longer known, so the plan is made anew.
+                if (e.code() != ErrorCode.VERSION_EXPIRED
+                        || (run.done.packedFiles() == packed && ++fruitless == MOST_FRUITLESS_PLANS)) {
+                    throw withProgress(e, run.done);
+                }
+            }
+        }
+    }
+
+    private void pack(
+            TableClient table,
+            TableInfo read,
+            @Nullable String where,
+            @Nullable Long targetBytes,
+            @Nullable String author) {
         UpkeepSettings upkeep = read.definition().upkeep();
         long fileBytes = Math.min(MOST_TARGET_BYTES, targetBytes == null ? upkeep.targetFileBytes() : targetBytes);
         long binBytes = upkeep.clusterBy().isEmpty()
@@ -53,10 +80,14 @@ public final class Optimize {
                 Plan plan = table.plan(
                         read.definition().writesDeletionVectors() ? request.withStatsColumns(List.of()) : request)) {
             SmallFiles.forEachBatch(engine, table, plan, read.version(), fileBytes, binBytes, packing::packBatch);
-        } catch (LedgerlineException e) {
-            throw withProgress(e, packing.report());
+        } finally {
+            OptimizeReport more = packing.report();
+            done = new OptimizeReport(
+                    more.version(),
+                    done.packedFiles() + more.packedFiles(),
+                    done.newFiles() + more.newFiles(),
+                    more.contestedFiles());
         }
-        return packing.report();
     }
 
     /** The failure of one batch says that nothing was written, which is not true of the run. */
