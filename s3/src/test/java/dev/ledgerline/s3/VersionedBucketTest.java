@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.Store;
@@ -19,6 +20,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -143,6 +145,23 @@ class VersionedBucketTest {
         }
 
         assertThat(versions()).doesNotContain("store/t/hidden");
+    }
+
+    @Test
+    @KnownBug(value = "python-left-versions-of-its-notes", failsWith = "the versions after vacuum")
+    void vacuumDeletesTheVersionsOfANoteThatAMarkerHides() {
+        String note = "t/_staging/write-000000000000001-" + new UUID(0, 1);
+        try (TestResources resources = TestResources.create(96 << 20)) {
+            Ledger ledger = Ledger.embedded(store, resources.resources());
+            Table table = ledger.create("t", TableFixture.DEFINITION);
+            store.create(note, ByteBuffer.allocate(1));
+            client.deleteObject(delete -> delete.bucket(bucket).key("store/" + note));
+
+            table.vacuum().run(false, path -> {});
+            ledger.planner().close();
+        }
+
+        assertThat(versions()).as("the versions after vacuum").doesNotContain("store/" + note);
     }
 
     @Test
