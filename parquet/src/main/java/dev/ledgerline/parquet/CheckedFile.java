@@ -64,16 +64,31 @@ public final class CheckedFile {
         }
     }
 
-    /** Tests all of a file on this machine, on all cores. */
+    /** Tests a table's file. One that Ledgerline wrote was committed with its true size, which is 0 if unknown. */
+    public static void requireWhole(Path path, String name, long committedBytes) {
+        long bytes = path.toFile().length();
+        if (!testsOwnChecksums(path, name)) {
+            PageChecksums.requireMatch(path, name);
+        } else if (committedBytes > 0 && bytes != committedBytes) {
+            throw Checksums.damaged(name, "it has " + bytes + " bytes, but was committed with " + committedBytes);
+        }
+    }
+
+    /** Tests all of a file on this machine, by Ledgerline's checksums or else by those of its pages. */
     public static void requireWhole(Path path, String name) {
-        FileBytes.reading(path, name, file -> {
+        requireWhole(path, name, path.toFile().length());
+    }
+
+    /** Works on all cores. False if the file has none. */
+    private static boolean testsOwnChecksums(Path path, String name) {
+        return FileBytes.reading(path, name, file -> {
             Checksums checksums = new CheckedFile(file).checksums;
             if (checksums != null) {
                 LongStream.range(0, (checksums.bodyBytes() + STRETCH_BYTES - 1) / STRETCH_BYTES)
                         .parallel()
                         .forEach(stretch -> requireStretch(file, checksums, stretch * STRETCH_BYTES));
             }
-            return file;
+            return checksums != null;
         });
     }
 

@@ -166,7 +166,7 @@ final class Checksums {
         return (int) sum.getValue();
     }
 
-    private static LedgerlineException damaged(String name, String problem) {
+    static LedgerlineException damaged(String name, String problem) {
         return new LedgerlineException(ErrorCode.CORRUPT, name + " is damaged: " + problem + ". " + CheckedFile.REMEDY);
     }
 }

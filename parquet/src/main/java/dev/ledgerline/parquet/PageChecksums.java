@@ -1,5 +1,6 @@
 package dev.ledgerline.parquet;
 
+import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -9,11 +10,23 @@ import java.util.Optional;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 
 /** Compares a Parquet file's pages with the checksums that its writer gave them, which DuckDB ignores. */
 public final class PageChecksums {
     private PageChecksums() {}
+
+    /** Leaves a file whose pages cannot be found to its reader, which may not need that column. */
+    static void requireMatch(Path path, String name) {
+        Optional<String> column;
+        try {
+            column = damagedColumn(path, name);
+        } catch (LedgerlineException unreadable) {
+            return;
+        }
+        if (column.isPresent()) {
+            throw Checksums.damaged(name, "a page of '" + column.get() + "' does not match its checksum");
+        }
+    }
 
     /** The first column with a page that differs. */
     public static Optional<String> damagedColumn(Path path, String name) {
@@ -22,7 +35,7 @@ public final class PageChecksums {
         return FileBytes.reading(path, name, file -> {
             try {
                 for (ColumnMetaData chunk : chunks) {
-                    if (!isWhole(file, chunk)) {
+                    if (isInReach(chunk) && !isWhole(file, chunk)) {
                         return Optional.of(String.join(".", chunk.getPath_in_schema()));
                     }
                 }
@@ -33,15 +46,20 @@ public final class PageChecksums {
         });
     }
 
+    private static boolean isInReach(ColumnMetaData chunk) {
+        long bytes = chunk.getTotal_compressed_size();
+        return chunk.getData_page_offset() >= 0 && bytes >= 0 && bytes <= Integer.MAX_VALUE;
+    }
+
     private static boolean isWhole(FileBytes file, ColumnMetaData chunk) throws IOException {
         InputStream pages = StoredChunk.pagesIn(file, chunk);
         for (long values = 0; values < chunk.getNum_values(); ) {
-            PageHeader header = Util.readPageHeader(pages);
+            PageHeader header = Pages.nextHeader(pages, StoredFooter.LONGEST_VALUE_BYTES);
             if (!header.isSetCrc()) {
                 // A writer gives all pages a checksum, or none.
                 return true;
             }
-            if (!matches(header, pages.readNBytes(Math.max(0, header.getCompressed_page_size())))) {
+            if (!matches(header, pages.readNBytes(header.getCompressed_page_size()))) {
                 return false;
             }
             values += valuesIn(header);

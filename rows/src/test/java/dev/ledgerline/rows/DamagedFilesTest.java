@@ -1,9 +1,12 @@
 package dev.ledgerline.rows;
 
 import static dev.ledgerline.rows.Schemas.table;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.store.Store;
@@ -12,6 +15,7 @@ import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.source.TextOptions;
 import dev.ledgerline.rows.verify.ParquetCheck;
 import dev.ledgerline.s3.S3Server;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,6 +23,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -94,6 +112,90 @@ class DamagedFilesTest {
 
         assertThat(cluster.select("SELECT * FROM t WHERE id = 7")).hasSize(1);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void anotherOfTheTablesFilesInAFilesPlaceIsRefused() throws IOException {
+        start(new TestCluster(folder));
+        Path first = onlyFile();
+        cluster.rows.delete("t", "id = 1", RewriteOptions.DEFAULTS);
+        Files.write(onlyFile(), Files.readAllBytes(first));
+
+        assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("but was committed with");
+    }
+
+    @Test
+    void anotherWritersPageChecksumsAreTested() throws IOException {
+        startWithForeignFile(true);
+        assertThat(cluster.select("FROM t")).hasSize(1);
+
+        Path copy = damage("a.parquet");
+
+        assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("a.parquet is damaged");
+        assertThatThrownBy(() -> cluster.rows.append("t", List.of(copy), AppendOptions.DEFAULTS))
+                .hasMessageContaining(copy + " is damaged");
+    }
+
+    @Test
+    @KnownBug(value = "damaged-files-without-checksums", failsWith = "the refusal of a damaged file")
+    void aDamagedFileWithoutAnyChecksumIsRefused() throws IOException {
+        startWithForeignFile(false);
+        damage("a.parquet");
+
+        assertThat(catchThrowable(() -> cluster.select("FROM t")))
+                .as("the refusal of a damaged file")
+                .isNotNull();
+    }
+
+    @Test
+    @KnownBug(value = "false-statistics-hide-rows", failsWith = "the row beyond the false maximum")
+    void aFalseMaximumHidesNoRow() throws IOException {
+        startWithForeignFile(false);
+        cluster.commit("t", "a.parquet", "{\"numRecords\":1,\"maxValues\":{\"amount\":5}}");
+
+        assertThat(cluster.select("FROM t WHERE amount > 5"))
+                .as("the row beyond the false maximum")
+                .hasSize(1);
+    }
+
+    private Path onlyFile() {
+        return Path.of(cluster.store("t").location(), cluster.livePaths("t").get(0));
+    }
+
+    private void startWithForeignFile(boolean withPageChecksum) throws IOException {
+        byte[] value = ByteBuffer.allocate(8).putLong(Long.reverseBytes(AMOUNT)).array();
+        CRC32 checksum = new CRC32();
+        checksum.update(value);
+        PageHeader page = new PageHeader(PageType.DATA_PAGE, 8, 8)
+                .setData_page_header(new DataPageHeader(1, Encoding.PLAIN, Encoding.RLE, Encoding.RLE));
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.write("PAR1".getBytes(US_ASCII));
+        Util.writePageHeader(withPageChecksum ? page.setCrc((int) checksum.getValue()) : page, file);
+        file.write(value);
+        int end = file.size();
+        ColumnMetaData column = new ColumnMetaData(
+                Type.INT64,
+                List.of(Encoding.PLAIN),
+                List.of("amount"),
+                CompressionCodec.UNCOMPRESSED,
+                1,
+                end - 4,
+                end - 4,
+                4);
+        List<SchemaElement> schema = List.of(
+                new SchemaElement("row").setNum_children(1),
+                new SchemaElement("amount").setType(Type.INT64).setRepetition_type(FieldRepetitionType.REQUIRED));
+        RowGroup group = new RowGroup(List.of(new ColumnChunk(4).setMeta_data(column)), end - 4, 1);
+        Util.writeFileMetaData(new FileMetaData(1, schema, 1, List.of(group)), file);
+        file.write(ByteBuffer.allocate(4)
+                .putInt(Integer.reverseBytes(file.size() - end))
+                .array());
+        file.write("PAR1".getBytes(US_ASCII));
+
+        cluster = new TestCluster(folder);
+        cluster.client.create("t", table("amount long"));
+        cluster.store("t").create("a.parquet", ByteBuffer.wrap(file.toByteArray()));
+        cluster.commit("t", "a.parquet", null);
     }
 
     private void start(TestCluster started) {

@@ -102,7 +102,9 @@ public final class TableFolder {
     }
 
     static void requireWhole(List<LocalFile> files) {
-        files.parallelStream().forEach(file -> CheckedFile.requireWhole(file.path(), file.location()));
+        files.parallelStream()
+                .forEach(file -> CheckedFile.requireWhole(
+                        file.path(), file.location(), file.entry().size()));
     }
 
     /** For a caller that tests the files' checksums itself. */

@@ -1,0 +1,14 @@
+# False statistics or keys hide rows
+
+Open. Listed as J16.
+
+**Found by** the author.
+
+**How it showed.** After a commit states a maximum of 5 for a file that holds more, `amount > 5` misses the row.
+
+**Cause.** A plan believes what the writer committed, and nothing opens a file that it rules out.
+
+**Why it stays.** Only a file's rows can refute its statistics, and a commit may list millions of files. Comparing footers in the workers, as the review suggests, was not tried: plans would be wrong until a worker came, and stay so where the footer is false too.
+Ledgerline's own writers, `--register` and rewrites work them out from the file. `verify --data` finds false ones.
+
+**Test.** `DamagedFilesTest.aFalseMaximumHidesNoRow`, which is expected to fail.
