@@ -184,6 +184,27 @@ class NarrowerFilesTest(unittest.TestCase):
         self.assertEqual(len(table.scan("x < 3000000000").to_arrow()), 3)
 
 
+class AbsentColumnsTest(unittest.TestCase):
+    def test_a_file_without_a_column_is_filtered_like_one_of_nulls_or_is_refused(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+        table.load().append(pa.table({"id": [1]}))
+        call("PATCH", table.name, {"addColumns": [{"name": "s", "type": "string"}]})
+        self.assertEqual(len(table.load().scan("s != 'a'").to_arrow()), 0)
+        table.add(pa.table({"id": [2, 3, 4], "s": [None, "a", "b"]}))
+
+        for where, ids in {
+            "s != 'a'": [4],
+            "not (s < 'b' or id > 9)": [4],
+            "s not like 'a%' and id > 0": [4],
+            "s != 'a' or s is null": [1, 2, 4],
+            "s = 'b' or id < 3": [1, 2, 4],
+            "(s != 'a' and s is not null) or id = 1": [1, 4],
+        }.items():
+            self.assertCountEqual(table.load().scan(where).to_arrow()["id"].to_pylist(), ids, where)
+        self.assertRaisesRegex(BadRequestError, "IS NOT NULL", table.load().scan("s != 'a' or id = 3").to_arrow)
+
+
 class AppendTest(unittest.TestCase):
     def setUp(self) -> None:
         self.table = Fixture({"id": "long", "kg": "double", "hour": "integer"}, ["hour"])

@@ -47,19 +47,21 @@ public final class ColumnLookup {
      * @param misplaced those that a reader by position would
      * @param absent the partition columns that the file does not hold
      * @param narrowIds the ids of the long and double fields that it holds in 32 bits
+     * @param lackedIds those of the fields, at any depth, that it does not hold
      * @param hazards what readers would, although they find the column
      */
-    public record Gaps(BitSet misplaced, BitSet absent, Set<Integer> narrowIds, List<Hazard> hazards) {
+    public record Gaps(
+            BitSet misplaced, BitSet absent, Set<Integer> narrowIds, Set<Integer> lackedIds, List<Hazard> hazards) {
         private static final int HAZARD_BYTES = 512;
         private static final int ID_BYTES = 24;
 
         public Gaps with(List<Hazard> others) {
-            return new Gaps(misplaced, absent, narrowIds, others);
+            return new Gaps(misplaced, absent, narrowIds, lackedIds, others);
         }
 
         public long bytes() {
             return ((long) misplaced.size() + absent.size()) / Byte.SIZE
-                    + (long) ID_BYTES * narrowIds.size()
+                    + (long) ID_BYTES * (narrowIds.size() + lackedIds.size())
                     + (long) HAZARD_BYTES * hazards.size();
         }
     }
@@ -119,12 +121,14 @@ public final class ColumnLookup {
                     : stored.name().equals(column.name);
             absent.set(i, !column.mustBeFound && file.children().stream().noneMatch(isIt));
         }
-        return new Gaps(misplaced(file), absent, narrowIds(file), hazards);
-    }
-
-    private Set<Integer> narrowIds(FileColumn file) {
         IdentityHashMap<FileColumn, Expected> byName = new IdentityHashMap<>();
         pair(file, row, byName);
+        Set<Integer> lacked = new HashSet<>(ids);
+        byName.values().forEach(found -> lacked.remove(found.id));
+        return new Gaps(misplaced(file), absent, narrowIds(byName), Set.copyOf(lacked), hazards);
+    }
+
+    private static Set<Integer> narrowIds(IdentityHashMap<FileColumn, Expected> byName) {
         Set<Integer> narrow = new HashSet<>();
         byName.forEach((part, expected) -> {
             Type stored = part.element().getType();

@@ -55,7 +55,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class FileCheck {
     private static final ColumnLookup.Gaps NO_GAPS =
-            new ColumnLookup.Gaps(new BitSet(), new BitSet(), Set.of(), List.of());
+            new ColumnLookup.Gaps(new BitSet(), new BitSet(), Set.of(), Set.of(), List.of());
 
     /** Each holds a page of a file. */
     private static final int PAGE_READERS = 4;
@@ -152,25 +152,51 @@ final class FileCheck {
 
     /** For the files in which PyIceberg would misjudge rows by its {@link NarrowedLiterals}. */
     void requireWide(Leaf leaf, Collection<Selection> files) {
-        int id = table.definition().nodes().stream()
-                .flatMap(FieldNode::all)
-                .filter(node -> node.statisticsKey() == leaf.ordinal())
-                .findFirst()
-                .orElseThrow()
-                .id();
+        int id = idOf(leaf);
         boolean isWide = leaf.type() == DataType.Primitive.LONG || leaf.type() == DataType.Primitive.DOUBLE;
         Map<RunId, CheckedRows> checked =
                 check(files, !table.definition().history().widenedIds().contains(id));
         List<Selection> narrow =
                 having(files, checked, gaps -> !isWide || gaps.narrowIds().contains(id));
         if (!narrow.isEmpty()) {
-            EntryCursor entry = narrow.get(0).run().entries(narrow.get(0).rows());
-            entry.advance();
             throw LedgerlineException.badRequest(
-                    ("%s/%s holds '%s' in 32 bits, as a file does from before a column was widened. PyIceberg would convert the filter's number to that, and may give wrong rows."
+                    ("%s holds '%s' in 32 bits, as a file does from before a column was widened. PyIceberg would convert the filter's number to that, and may give wrong rows."
                                     + " Use a number that 32 bits hold exactly, or filter the rows after the scan.")
-                            .formatted(folderOf(entry).location(), entry.path(), leaf.name()));
+                            .formatted(firstLocation(narrow), leaf.name()));
         }
+    }
+
+    /**
+     * For a leaf among PyIceberg's {@link AbsentColumns}. Returns the files that lack it, if they can be left out.
+     *
+     * @param areNullsRuledOut whether the filter matches no row in which the leaf is null
+     */
+    List<Selection> lacking(Leaf leaf, Collection<Selection> files, boolean areNullsRuledOut) {
+        int id = idOf(leaf);
+        List<Selection> lacking =
+                having(files, check(files, false), gaps -> gaps.lackedIds().contains(id));
+        if (!areNullsRuledOut && !lacking.isEmpty()) {
+            throw LedgerlineException.badRequest(
+                    ("%s lacks the column '%s', so PyIceberg would take a negated test of it for true."
+                                    + " Join that test with 'AND %2$s IS NOT NULL' or with 'OR %2$s IS NULL'.")
+                            .formatted(firstLocation(lacking), leaf.name()));
+        }
+        return lacking;
+    }
+
+    private int idOf(Leaf leaf) {
+        return table.definition().nodes().stream()
+                .flatMap(FieldNode::all)
+                .filter(node -> node.statisticsKey() == leaf.ordinal())
+                .findFirst()
+                .orElseThrow()
+                .id();
+    }
+
+    private String firstLocation(List<Selection> files) {
+        EntryCursor entry = files.get(0).run().entries(files.get(0).rows());
+        entry.advance();
+        return folderOf(entry).location() + "/" + entry.path();
     }
 
     /** @param believesEntries whether to pass a file unread that conformed when it was committed */

@@ -212,7 +212,12 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 page.listsAmong(shown.schema().size()),
                 SelectedColumns.inFilter(filter, shown.schema()),
                 IcebergFilter.testedForNull(filter, shown.definition()));
+        List<Selection> leftOut = new ArrayList<>();
         if (page.reader() == Reader.PYICEBERG) {
+            AbsentColumns.misjudged(filter, view.definition()).forEach((leaf, areNullsRuledOut) -> {
+                List<Expression> nulls = List.of(new Expression.IsNull(leaf.path()));
+                leftOut.addAll(check.lacking(leaf, mayHoldAny(nulls, planned, view, page), areNullsRuledOut));
+            });
             NarrowedLiterals.misjudgedRows(filter, view.definition())
                     .forEach((leaf, rows) -> check.requireWide(leaf, mayHoldAny(rows, planned, view, page)));
         }
@@ -224,15 +229,14 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 Residual.of(filter, view.definition()),
                 page.reader(),
                 checked,
+                byRun(leftOut),
                 withDeletes ? EmptyDeletes.provide(table, shown) : null);
         return ledger.planner().scan(view.files(), condition, page.range(), format);
     }
 
     private Collection<Selection> mayHoldAny(
             List<Expression> rows, Collection<Selection> planned, View view, PlanTask page) {
-        Map<RunId, RoaringBitmap> byRun = new HashMap<>();
-        planned.forEach(some -> byRun.computeIfAbsent(some.run().ref().id(), unused -> new RoaringBitmap())
-                .or(some.rows()));
+        Map<RunId, RoaringBitmap> byRun = byRun(planned);
         Queue<Selection> files = new ConcurrentLinkedQueue<>();
         try (HeldCondition where =
                 ledger.planner().parse(page.filter(), () -> Condition.of(new Expression.Or(rows), view.definition()))) {
@@ -248,6 +252,13 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                                             byRun.getOrDefault(some.run().ref().id(), new RoaringBitmap())))));
         }
         return files;
+    }
+
+    private static Map<RunId, RoaringBitmap> byRun(Collection<Selection> files) {
+        Map<RunId, RoaringBitmap> byRun = new HashMap<>();
+        files.forEach(some -> byRun.computeIfAbsent(some.run().ref().id(), unused -> new RoaringBitmap())
+                .or(some.rows()));
+        return byRun;
     }
 
     private static void requireNoVectors(Selection files) {
@@ -295,7 +306,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         @Override
         public @Nullable ByteBuffer next() {
             ByteBuffer piece = source.next();
-            if (!dropped && piece != null && piece.get(piece.position()) == ',') {
+            if (!dropped && piece != null && piece.hasRemaining() && piece.get(piece.position()) == ',') {
                 dropped = true;
                 piece.position(piece.position() + 1);
             }

@@ -19,8 +19,10 @@ import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes files as Iceberg's file scan tasks. Chunks are encoded in parallel and sent in any order, so each task starts
@@ -48,9 +50,11 @@ final class TaskFormat implements PlanFormat {
     private final byte[] end;
     private final Reader reader;
     private final CheckedPage checked;
+    private final Map<RunId, RoaringBitmap> leftOut;
 
     /**
      * @param fields those of the reply that precede the tasks, each followed by a comma
+     * @param leftOut the planned files whose footers show that no row of theirs matches
      * @param deletes the delete file that misplaced files come with, if there are any
      */
     TaskFormat(
@@ -60,9 +64,11 @@ final class TaskFormat implements PlanFormat {
             String residual,
             Reader reader,
             CheckedPage checked,
+            Map<RunId, RoaringBitmap> leftOut,
             @Nullable JsonNode deletes) {
         this.reader = reader;
         this.checked = checked;
+        this.leftOut = leftOut;
         this.mostPartitionBytes = RowSizes.of(table, false).mostPartitionBytes();
         this.header =
                 "{" + fields + (deletes != null ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
@@ -135,6 +141,10 @@ final class TaskFormat implements PlanFormat {
         }
 
         private void write(RunId run, EntryBatch files, int entry, int index) {
+            RoaringBitmap unmatched = leftOut.get(run);
+            if (unmatched != null && unmatched.contains(files.row(entry))) {
+                return;
+            }
             boolean withheld = checked.isMisplaced(run, files.row(entry));
             LongVector counts = values.recordCounts();
             int[] offsets = files.pathOffsets();
