@@ -1,6 +1,6 @@
 # On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s
 
-Fixed for slots of any size, which now have [names of their term](../writing-a-slot.md) and no condition. The first fix, below, still serves roots and results. Listed as record/04, and
+Fixed for slots of any size, which now have [names of their term](../writing-a-slot.md) and no condition. The first fix, below, serves roots, results and fences. Listed as J40 and record/04, and
 perhaps as 26 among the earlier caveats. Breaks F1.
 
 **Found by** the independent test of the record of requests.
@@ -23,9 +23,9 @@ With commits of 4,000 files, a cut amid a slot then cost 2.0 s, and none of 599 
 **What remained** One write of up to 12 KiB is up to ten packets. If the network fails for good between two of them, the lock is held as before: 30.6 s through a proxy that halves a small slot.
 `MINIO_IDLE_TIMEOUT=1s` bounds that: one failover then took 1.4 s.
 
-That now takes a cut amid a takeover's fence, a request of about one packet.
+That then took a cut amid a takeover's fence. So on MinIO, the log's conditional writes now go in parts at any size. A takeover pays two more requests, and a commit nothing.
 
-**Test** `MinioLockTest`, on a real MinIO. It replaces a test that only modelled the
+**Test** `MinioLockTest`, on a real MinIO, with `norDoesACutAmidAFence`. It replaces a test that only modelled the
 lock. `StoreCheckTest.aServerThatHonoursTheConditionOnlyForSmallObjectsIsRefused`.
 
 **Cost** On MinIO, a large slot takes three requests: 22 ms where a PUT took 7 (medians of 200, on loopback, at a load average of 57 on 32

@@ -47,7 +47,12 @@ final class WorkerCommand implements Callable<Integer> {
                 .map(ServiceLoader.Provider::get)
                 .toList();
         Resources resources = local.open();
-        Runtime.getRuntime().addShutdownHook(new Thread(resources.disk()::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            LoggerFactory.getLogger(WorkerCommand.class)
+                    .info(
+                            "Stopping. Unless an error precedes this, it got SIGTERM, SIGINT or SIGHUP, or its cluster has ended.");
+            resources.disk().close();
+        }));
         try (LedgerlineClient client = coordinators.connect();
                 Worker worker = new Worker(client, resources, handlers)) {
             LoggerFactory.getLogger(WorkerCommand.class).info("Taking tasks from {}", coordinators.urls());

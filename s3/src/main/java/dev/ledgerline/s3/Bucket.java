@@ -6,7 +6,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
@@ -125,7 +124,7 @@ final class Bucket {
 
     /** Like {@link #putIfAbsent}, for a key that others may want while this process is frozen amid its request. */
     boolean contend(String key, long length, Supplier<InputStream> content) {
-        boolean isStaged = length > Store.ONE_WRITE_BYTES && staged.isNeeded();
+        boolean isStaged = staged.isNeeded();
         try {
             return putIfAbsent(key, length, content, creating(key, length), isStaged);
         } catch (StoreException failure) {

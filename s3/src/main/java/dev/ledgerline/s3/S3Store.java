@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import dev.ledgerline.core.disk.SpilledUpload;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Deletion;
 import dev.ledgerline.core.store.Names;
@@ -51,7 +52,10 @@ final class S3Store implements Store {
     @Override
     public boolean create(String name, ByteBuffer... content) {
         long length = Stream.of(content).mapToLong(ByteBuffer::remaining).sum();
-        return bucket.contend(Names.checked(name), length, () -> streamOf(content));
+        // A network can fail between any two packets, and a table stands still while a name of its log is locked.
+        return (length > ONE_WRITE_BYTES || IoClass.current() == IoClass.LOG)
+                ? bucket.contend(Names.checked(name), length, () -> streamOf(content))
+                : bucket.putIfAbsent(Names.checked(name), length, () -> streamOf(content));
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
@@ -151,6 +152,12 @@ class MinioLockTest {
     void aCutAmidASlotKeepsNobodyFromItsName(int length) throws Exception {
         String name = "slot-" + length;
         besideHalfSent(name, frozen -> frozen.put(name, ByteBuffer.wrap(filled(length, 1))));
+    }
+
+    @Test
+    void norDoesACutAmidAFence() throws Exception {
+        besideHalfSent(
+                "fence", frozen -> IoClass.LOG.run(() -> frozen.create("fence", ByteBuffer.wrap(filled(300, 1)))));
     }
 
     @Test

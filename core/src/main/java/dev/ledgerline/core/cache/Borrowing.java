@@ -89,6 +89,9 @@ final class Borrowing {
 
     void run() {
         wants.forEach(want -> want.lendersLeft.addAll(cache.lendersOf(want.object)));
+        if (isUrgent) {
+            wants.forEach(want -> want.lendersLeft.removeIf(cache::isSpared));
+        }
         askNext(wants);
         while (!awaited.isEmpty()) {
             long nowNanos = platform.nanoTime();
@@ -160,7 +163,17 @@ final class Borrowing {
         }
         if (isUrgent) {
             cache.noteLate(call.address, call.isHedged, call.reply);
+            var unused = call.reply.thenAccept(reply -> {
+                if (cache.owners().isCold(call.address) && lacksAll(call.request, reply)) {
+                    cache.spare(call.address);
+                }
+            });
         }
         call.isHedged = true;
+    }
+
+    private static boolean lacksAll(byte[] request, byte[] reply) {
+        List<ByteBuffer> found = RangeRequest.open(request, reply);
+        return found != null && found.stream().noneMatch(ByteBuffer::hasRemaining);
     }
 }

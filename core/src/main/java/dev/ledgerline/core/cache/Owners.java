@@ -44,6 +44,11 @@ public interface Owners {
     /** The few others that are most likely to have it, the likeliest first. */
     List<String> lendersOf(int key);
 
+    /** Whether that one has only just started, and so may have an empty disk and be slow to say so. */
+    default boolean isCold(String address) {
+        return false;
+    }
+
     /** Has another process run {@link BlockCache#lend}. */
     CompletableFuture<byte[]> ask(String address, byte[] request, boolean isUrgent);
 }

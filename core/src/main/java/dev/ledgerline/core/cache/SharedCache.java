@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ public final class SharedCache {
     private static final long FILL_NANOS_PER_BYTE = 5;
 
     private static final int MOST_DISTRUSTED = 4096;
+    private static final Duration SPARED_FOR = Duration.ofSeconds(2);
 
     /**
      * Totals since the process began.
@@ -57,6 +59,8 @@ public final class SharedCache {
     // Members with a call that is overdue. They are asked last, or not at all, until it ends.
     private final Set<String> slow = ConcurrentHashMap.newKeySet();
     private final Set<String> silent = ConcurrentHashMap.newKeySet();
+
+    private final Map<String, Long> sparedUntilNanos = new ConcurrentHashMap<>();
 
     /** The locations of objects that have failed a checksum here, and so come only from the store. Changed under this. */
     private final Set<String> distrusted = ConcurrentHashMap.newKeySet();
@@ -147,6 +151,17 @@ public final class SharedCache {
         if (late.add(address)) {
             var unused = call.thenRun(() -> late.remove(address));
         }
+    }
+
+    /** Has requests go to the store for a while, without asking this member first. */
+    void spare(String address) {
+        sparedUntilNanos.put(address, platform.nanoTime() + SPARED_FOR.toNanos());
+    }
+
+    boolean isSpared(String address) {
+        return sparedUntilNanos.computeIfPresent(
+                        address, (key, until) -> until - platform.nanoTime() > 0 ? until : null)
+                != null;
     }
 
     boolean mayBorrow(String location) {

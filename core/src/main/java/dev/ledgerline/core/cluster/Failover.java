@@ -108,15 +108,24 @@ final class Failover {
 
     /** The heir takes no turn here, since two members may each be asking the other. */
     long consider(Motion motion) {
-        Entry.Fence sequencer = motion.sequencer();
-        if (!motion.isWilling() && isHeard(sequencer.address())) {
-            throw LedgerlineException.busy("The sequencer still answers this coordinator.");
-        } else if (motion.heir().equals(peers.self())) {
+        if (!motion.isWilling()) {
+            requireMissed(peers, table.name(), motion);
+        }
+        if (motion.heir().equals(peers.self())) {
             return inherit(motion);
         } else if (motion.isWilling()) {
             inTurn(() -> follow(motion));
         }
         return Request.NOTHING;
+    }
+
+    /** Whether this process misses all of several others, so that the fault is more likely its own. Reads nothing. */
+    boolean missesAll() {
+        List<String> others = members.all().stream()
+                .map(Member::address)
+                .filter(address -> !address.equals(peers.self()))
+                .toList();
+        return others.size() > 1 && others.stream().allMatch(address -> peers.suspicion(address) >= 1);
     }
 
     private boolean isMissed(Entry.Fence sequencer) {
@@ -127,8 +136,11 @@ final class Failover {
                 && (tried == null || platform.nanoTime() - triedNanos >= pause.toNanos());
     }
 
-    private boolean isHeard(String address) {
-        return peers.suspicion(address) < SECONDING_SUSPICION && peers.answersPromptly(address, table.name());
+    static void requireMissed(Peers peers, String table, Motion motion) {
+        String address = motion.sequencer().address();
+        if (peers.suspicion(address) < SECONDING_SUSPICION && peers.answersPromptly(address, table)) {
+            throw LedgerlineException.busy("The sequencer still answers this coordinator.");
+        }
     }
 
     private boolean isInOffice(Entry.Fence sequencer) {

@@ -85,6 +85,7 @@ public final class Router {
                 peers,
                 health,
                 muteness,
+                failover::missesAll,
                 silent -> peers.tell(silent.address(), table.name(), seal(silent, null, null, peers.self())));
     }
 
@@ -149,13 +150,31 @@ public final class Router {
 
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */
     public Pending<byte[]> receive(byte[] message) {
-        Forwarded forwarded = Envelope.MESSAGE.open("a forwarded request", message, Forwarded.class);
+        Forwarded forwarded = open(message);
         return Reply.of(() -> serve(forwarded)).map(Envelope.MESSAGE::seal);
     }
 
     /** What a process answers to whom the name stands for no table. */
     public static Pending<byte[]> disown() {
         return Pending.done(Envelope.MESSAGE.seal(Reply.DISOWNED));
+    }
+
+    /** Answers an heir that asks whether this process misses the sequencer too, which takes no table. Null for any other message. */
+    public static byte @Nullable [] secondOpinion(Peers peers, String table, byte[] message) {
+        Failover.Motion motion =
+                Envelope.MESSAGE.isIntact(message) ? open(message).motion() : null;
+        if (motion == null || motion.isWilling() || motion.heir().equals(peers.self())) {
+            return null;
+        }
+        return Envelope.MESSAGE.seal(Reply.of(() -> {
+                    Failover.requireMissed(peers, table, motion);
+                    return Pending.done(Reply.answering(Request.Answer.of(Request.NOTHING), null));
+                })
+                .finish());
+    }
+
+    private static Forwarded open(byte[] message) {
+        return Envelope.MESSAGE.open("a forwarded request", message, Forwarded.class);
     }
 
     private Pending<Reply> serve(Forwarded forwarded) {

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class Succession {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
     private static final Duration QUIET = Duration.ofMillis(250);
+    /** Longer than a full collection of a small heap, or the pause with which a busy term begins. */
+    private static final Duration LONG_QUIET = Duration.ofMillis(1500);
+
     private static final Duration TIME_TO_BE_WITNESSED = Duration.ofSeconds(1);
     private static final Duration FAILOVER = Duration.ofSeconds(3);
     private static final int FENCE_RACES = 3;
@@ -43,20 +46,30 @@ final class Succession {
     private final Peers peers;
     private final SequencerHealth health;
     private final Muteness muteness;
+    private final BooleanSupplier missesAll;
     private final Consumer<Entry.Fence> complain;
     private final Lock trying;
     private volatile @Nullable Trial lastTrial;
+    private volatile Entry.@Nullable Fence wroteInSilence;
+    private volatile @Nullable Long aloneNanos;
 
     /** One try at deposing a sequencer, whose outcome serves all the writes that waited while it ran. */
     private record Trial(long number, Entry.Fence silent, BooleanSupplier outcome) {}
 
-    Succession(TableLog table, Peers peers, SequencerHealth health, Muteness muteness, Consumer<Entry.Fence> complain) {
+    Succession(
+            TableLog table,
+            Peers peers,
+            SequencerHealth health,
+            Muteness muteness,
+            BooleanSupplier missesAll,
+            Consumer<Entry.Fence> complain) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
         this.health = health;
         this.muteness = muteness;
+        this.missesAll = missesAll;
         this.complain = complain;
         this.trying = platform.newLock();
     }
@@ -138,9 +151,13 @@ final class Succession {
 
     private BooleanSupplier outcomeOfTrial(Entry.Fence silent, long sinceNanos) {
         try {
-            BooleanSupplier isPlainlyCutOff =
-                    () -> health.hasHeard(silent) && reachesWitnessOf(silent, this::answersPromptly) && !isBack(silent);
-            boolean isGone = depose(silent, sinceNanos, isPlainlyCutOff) || (isCutOff(silent) && outrun(silent));
+            boolean mayJudge = !wasAloneLately();
+            BooleanSupplier isPlainlyCutOff = () -> mayJudge
+                    && health.hasHeard(silent)
+                    && reachesWitnessOf(silent, this::answersPromptly)
+                    && !isBack(silent);
+            boolean isGone =
+                    depose(silent, sinceNanos, isPlainlyCutOff) || (mayJudge && isCutOff(silent) && outrun(silent));
             return () -> isGone;
         } catch (LedgerlineException e) {
             return () -> {
@@ -181,11 +198,29 @@ final class Succession {
             platform.sleep(QUIET.minusNanos(Math.min(QUIET.toNanos(), platform.nanoTime() - lookedNanos)));
             after = lookIn(silent);
         }
-        if (after != null && after.slot() == before.slot()) {
+        if (after != null && after.slot() != before.slot()) {
+            wroteInSilence = silent;
+        } else if (after != null && !mayServeOthers(silent)) {
             takeOver(after);
             return lookIn(silent) == null;
         }
         return after == null;
+    }
+
+    /** A process that is cut off tries again and again, and so would meet any short pause of a working sequencer. */
+    private boolean mayServeOthers(Entry.Fence silent) {
+        return (silent.equals(wroteInSilence) || !health.hasHeard(silent))
+                && head.sinceLogGrew().compareTo(LONG_QUIET) < 0
+                && wasAloneLately();
+    }
+
+    /** When its network is mended, one peer answers before the other, which says nothing against that one. */
+    private boolean wasAloneLately() {
+        if (missesAll.getAsBoolean()) {
+            aloneNanos = platform.nanoTime();
+        }
+        Long alone = aloneNanos;
+        return alone != null && platform.nanoTime() - alone < FAILOVER.toNanos();
     }
 
     /** The end of the log, or null if {@code term} has ended. */

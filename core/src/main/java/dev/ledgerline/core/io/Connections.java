@@ -28,6 +28,7 @@ final class Connections {
     private static final long DOUBT_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long SHORTAGE_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** The calls of one table. It is kept while any is in flight or waiting. */
     private static final class Share {
@@ -90,9 +91,12 @@ final class Connections {
         }
 
         private boolean await() {
-            return granted.tryAcquire()
-                    || platform.acquire(granted, ioClass.deadline())
-                    || (!withdraw(this) && granted.tryAcquire());
+            if (granted.tryAcquire()) {
+                return true;
+            } else if (ioClass == IoClass.LOG) {
+                shortUntilNanos = platform.nanoTime() + SHORTAGE_NANOS;
+            }
+            return platform.acquire(granted, ioClass.deadline()) || (!withdraw(this) && granted.tryAcquire());
         }
 
         private void vacate() {
@@ -112,10 +116,17 @@ final class Connections {
     private int inFlight;
     private int heldByForeground;
     private long arrivals;
+    private volatile long shortUntilNanos;
 
     Connections(Platform platform, int most) {
         this.platform = platform;
         this.most = most;
+        this.shortUntilNanos = platform.nanoTime();
+    }
+
+    /** Whether a call of a log has had to queue in the last few seconds. */
+    boolean wereShortLately() {
+        return platform.nanoTime() - shortUntilNanos < 0;
     }
 
     int most() {

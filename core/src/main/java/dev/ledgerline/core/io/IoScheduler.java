@@ -162,6 +162,11 @@ public final class IoScheduler {
         return connections.most();
     }
 
+    /** Whether calls have lately had to queue, or the process is a small one, in which each costs much time. Takes no lock. */
+    public boolean isScarce() {
+        return mostCalls() < MOST_CALLS || connections.wereShortLately();
+    }
+
     /** Whether calls that somebody is waiting for have to queue. */
     public boolean isCrowded() {
         return connections.isCrowded();

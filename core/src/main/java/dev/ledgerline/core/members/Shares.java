@@ -97,6 +97,13 @@ public final class Shares implements Owners {
     }
 
     @Override
+    public boolean isCold(String address) {
+        return members.all().stream()
+                .anyMatch(member ->
+                        member.address().equals(address) && !member.report().isWarm());
+    }
+
+    @Override
     public CompletableFuture<byte[]> ask(String address, byte[] request, boolean isUrgent) {
         return members.all().stream()
                 .filter(member -> member.address().equals(address))

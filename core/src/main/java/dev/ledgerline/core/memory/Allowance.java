@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Allowance {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+    private static final Duration LOOKS_APART = Duration.ofMillis(20);
 
     private final String what;
     private final long totalBytes;
@@ -65,20 +67,48 @@ public final class Allowance {
 
     /** Waits a bounded time, and then answers {@code busy}. Work that needs more than there is runs alone. */
     public Share take(long bytes) {
-        Share share = new Share(Math.min(bytes, totalBytes));
-        synchronized (this) {
-            waiting.addLast(share);
-            grant();
+        Share share = ask(bytes);
+        if (!await(share, LONGEST_WAIT) && withdraw(share)) {
+            throw noRoom();
         }
+        return share;
+    }
+
+    /** Like {@link #take}, for work that another may do meanwhile. Returns null as soon as that has happened. */
+    public @Nullable Share takeUnless(BooleanSupplier isDone, long bytes) {
+        Share share = ask(bytes);
+        long deadlineNanos = platform.nanoTime() + LONGEST_WAIT.toNanos();
+        for (boolean isGranted = false; !isDone.getAsBoolean(); isGranted = await(share, LOOKS_APART)) {
+            if (isGranted) {
+                return share;
+            } else if (platform.nanoTime() - deadlineNanos >= 0 && withdraw(share)) {
+                throw noRoom();
+            }
+        }
+        if (!withdraw(share)) {
+            share.close();
+        }
+        return null;
+    }
+
+    private synchronized Share ask(long bytes) {
+        Share share = new Share(Math.min(bytes, totalBytes));
+        waiting.addLast(share);
+        grant();
+        return share;
+    }
+
+    private boolean await(Share share, Duration patience) {
         if (share.granted.tryAcquire()) {
-            return share;
+            return true;
         }
         // Those that hold shares are mostly reading.
         StoreWaits.announce();
-        if (!Trace.get(Phase.PERMIT, () -> platform.acquire(share.granted, LONGEST_WAIT)) && withdraw(share)) {
-            throw new NoRoomException("The memory for " + what + " is all in use. Try again, or raise --memory.");
-        }
-        return share;
+        return Trace.get(Phase.PERMIT, () -> platform.acquire(share.granted, patience));
+    }
+
+    private NoRoomException noRoom() {
+        return new NoRoomException("The memory for " + what + " is all in use. Try again, or raise --memory.");
     }
 
     /** Returns null instead of waiting, and for more than there is. */

@@ -79,7 +79,8 @@ public final class Head {
         this.leadership = leadership;
         this.check = new LogCheck(storage, log, history);
         this.audit = new Audit(log, history, check);
-        SharedChecks<Entry.Fence> checks = new SharedChecks<>(platform);
+        SharedChecks<Entry.Fence> checks =
+                new SharedChecks<>(platform, storage.resources().io()::isScarce);
         this.marker = new Marker(log, checks);
         this.proofs = new ReadProofs(log, checks, marker, this::peek);
         this.fences = new Fences(log, platform, check, this::lookNow);

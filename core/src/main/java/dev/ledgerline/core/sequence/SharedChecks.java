@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -30,6 +31,7 @@ final class SharedChecks<S> {
     private static final long SELDOM_NANOS = 500_000_000;
 
     private static final long LEAST_SELDOM_HEDGE_NANOS = 75_000_000;
+    private static final long LEAST_THRIFTY_SPACING_NANOS = 30_000_000;
 
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -57,9 +59,12 @@ final class SharedChecks<S> {
     }
 
     private final Platform platform;
+    private final BooleanSupplier isThrifty;
 
-    SharedChecks(Platform platform) {
+    /** @param isThrifty whether reads that overlap would now cost more than they gain. It must not block */
+    SharedChecks(Platform platform, BooleanSupplier isThrifty) {
         this.platform = platform;
+        this.isThrifty = isThrifty;
     }
 
     /** @param question makes one request */
@@ -173,9 +178,7 @@ final class SharedChecks<S> {
                 if (inFlight == 0) {
                     isSeldom = reads == 0 || platform.nanoTime() - startedNanos > SELDOM_NANOS;
                 }
-                spacingNanos = isSeldom && reads > before
-                        ? Math.max(LEAST_SELDOM_HEDGE_NANOS, 2 * usualNanos)
-                        : proof.haste.spacingNanos(usualNanos, reads > before);
+                spacingNanos = spacingNanos(proof.haste, reads > before);
                 long leftNanos = startedNanos + spacingNanos - platform.nanoTime();
                 if (inFlight >= MAX_READS_IN_FLIGHT) {
                     return spacingNanos;
@@ -188,6 +191,15 @@ final class SharedChecks<S> {
             }
             platform.start(() -> read(proof.subject, number));
             return spacingNanos;
+        }
+
+        private long spacingNanos(Haste haste, boolean hasRead) {
+            if (hasRead && (isSeldom || isThrifty.getAsBoolean())) {
+                return Math.max(LEAST_SELDOM_HEDGE_NANOS, 2 * usualNanos);
+            }
+            return isThrifty.getAsBoolean() && haste != Haste.AFTER_WRITE
+                    ? Math.max(LEAST_THRIFTY_SPACING_NANOS, usualNanos)
+                    : haste.spacingNanos(usualNanos, hasRead);
         }
 
         private void read(S subject, long number) {

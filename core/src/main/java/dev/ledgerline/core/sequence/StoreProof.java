@@ -3,6 +3,7 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public final class StoreProof {
     public long present(long term) {
         Long presented = presentedTerm;
         if (presented == null || presented != term) {
-            IoClass.LOG.run(() -> Envelope.WITNESS.create(store, Witnesses.proofOf(term, process), ""));
+            IoClass.LOG.run(
+                    () -> store.put(Witnesses.proofOf(term, process), ByteBuffer.wrap(Envelope.WITNESS.seal(""))));
             presentedTerm = term;
         }
         return process;

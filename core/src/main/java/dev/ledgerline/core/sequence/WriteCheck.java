@@ -36,7 +36,7 @@ final class WriteCheck {
         this.marker = head.marker();
         this.term = term;
         this.fence = fence;
-        this.shared = new SharedChecks<>(storage.platform());
+        this.shared = new SharedChecks<>(storage.platform(), storage.resources().io()::isScarce);
         this.soundness = List.of(
                 shared.newCheck(slot -> log.binding().isKept()),
                 shared.newCheck(log::holds),

@@ -87,7 +87,7 @@ public final class Ledger implements AutoCloseable {
         this.spreading = new Spreading(resources.platform(), tables, shares);
         this.leases = new TableLeases(tables, schedule);
         this.ballast = new BallastKeeper(root, resources.platform(), tables);
-        this.peerRequests = new PeerRequests(tables, members);
+        this.peerRequests = new PeerRequests(tables, members, peers);
         this.resignation = new Resignation(resources, tables, new ChangeNotes(root));
         this.contact = new StoreContact(root, resources.platform(), tables);
     }
@@ -184,7 +184,7 @@ public final class Ledger implements AutoCloseable {
      * @return null if the table is in memory already, or there is none
      */
     public Allowance.@Nullable Share admit(String name) {
-        return tables.isLoaded(requireName(name)) ? null : tables.load(name);
+        return tables.loadIfAbsent(requireName(name));
     }
 
     /** The table that has this name, or else the one that has left it free by a rename. */
@@ -350,7 +350,7 @@ public final class Ledger implements AutoCloseable {
             table.maintenance().follow();
             return;
         }
-        try (Allowance.Share unused = tables.awaitRoomToLoad()) {
+        try (Allowance.Share unused = tables.awaitRoomIfAbsent(table.name())) {
             // Those that were read meanwhile may have closed it.
             if (tables.peek(table.name()) != null) {
                 table.maintenance().follow();

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenTables {
     private static final int PART_OF_CACHE = 3;
     private static final int FEW = 16;
+    private static final int BUSY_COMMITS_PER_SECOND = 5;
 
     /** However large they are, so that one large table and a few others do not close each other in turn. */
     private static final int ALWAYS_OPEN = 4;
@@ -143,14 +145,16 @@ final class OpenTables {
     }
 
     /**
-     * The tails of all tables together stay within a small part of the memory. Among many tables, half of that goes by
-     * their commits, or thousands of idle ones would force a checkpoint on a busy one every few commits.
+     * The tails of all tables together stay within a small part of the memory. Among many or busy tables, half of that
+     * goes by their commits, or idle ones would force a checkpoint on a busy one every few commits.
      */
     long maxTailBytes(String name) {
         OpenTable table = awake.get(name);
         double own = table == null ? 0 : table.activity().commitsPerSecond();
         double even = 1.0 / Math.max(1, count());
-        double share = count() <= ALWAYS_OPEN ? even : (even + Math.min(1, own / Math.max(1, commitsPerSecond))) / 2;
+        double share = count() <= ALWAYS_OPEN && commitsPerSecond < BUSY_COMMITS_PER_SECOND
+                ? even
+                : (even + Math.min(1, own / Math.max(1, commitsPerSecond))) / 2;
         return Math.min(History.LONGEST_TAIL_BYTES, (long) (tailBytes * share));
     }
 
@@ -268,11 +272,24 @@ final class OpenTables {
      * @return null if there is nothing to read in
      */
     Allowance.@Nullable Share load(String name) {
+        return loadUnless(() -> false, name);
+    }
+
+    /** The same, unless the table is in memory, or gets there while this waits for its turn. */
+    Allowance.@Nullable Share loadIfAbsent(String name) {
+        return isLoaded(name) ? null : loadUnless(() -> isLoaded(name), name);
+    }
+
+    private Allowance.@Nullable Share loadUnless(BooleanSupplier isNeedless, String name) {
         CatalogRecord record = catalog.newest(name);
         if (record == null || record.placement() == null) {
             return null;
         }
-        Allowance.Share share = awaitRoomToLoad();
+        // A small process has room for one at a time, and all requests for a table come here when it has just started.
+        Allowance.Share share = loading.takeUnless(isNeedless, LOADING_BYTES);
+        if (share == null) {
+            return null;
+        }
         try {
             OpenTable table = use(record);
             table.log().head().current();
@@ -293,6 +310,11 @@ final class OpenTables {
     /** To be held by whatever reads a table in, or reads a closed one. */
     Allowance.Share awaitRoomToLoad() {
         return loading.take(LOADING_BYTES);
+    }
+
+    /** The same for an open table. Null as soon as anybody has read it in. */
+    Allowance.@Nullable Share awaitRoomIfAbsent(String name) {
+        return loading.takeUnless(() -> isLoaded(name), LOADING_BYTES);
     }
 
     /** For a table that may have grown by much. */

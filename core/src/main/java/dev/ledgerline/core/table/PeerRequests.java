@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.memory.Allowance;
@@ -9,14 +10,18 @@ import dev.ledgerline.core.sequence.RollCall;
 import java.util.Optional;
 
 /** Brings what other coordinators send to the table that it is for. Thread-safe. */
-record PeerRequests(OpenTables tables, Members members) {
+record PeerRequests(OpenTables tables, Members members, Peers peers) {
     Pending<byte[]> receive(String name, byte[] request) {
         if (TableShares.isWakeUpCall(request)) {
             Optional.ofNullable(tables.find(name))
                     .ifPresent(table -> table.activity().holdAwake(TableShares.CALL_LASTS));
             return Pending.done(request);
         }
-        try (Allowance.Share unused = tables.isLoaded(name) ? null : tables.load(name)) {
+        byte[] opinion = tables.isLoaded(name) ? null : Router.secondOpinion(peers, name, request);
+        if (opinion != null) {
+            return Pending.done(opinion);
+        }
+        try (Allowance.Share unused = tables.loadIfAbsent(name)) {
             OpenTable table = tables.find(name);
             if (table == null) {
                 return Router.disown();

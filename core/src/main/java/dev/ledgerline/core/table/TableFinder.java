@@ -155,7 +155,7 @@ final class TableFinder {
     }
 
     private TableState endOfOpen(TableLog table) {
-        try (Allowance.Share unused = tables.isLoaded(table.name()) ? null : tables.awaitRoomToLoad()) {
+        try (Allowance.Share unused = tables.awaitRoomIfAbsent(table.name())) {
             return table.served(table.head().current());
         }
     }

@@ -229,12 +229,11 @@ final class TableMaintenance {
         activity.noteSleep();
     }
 
-    /** For upkeep that is due. A stranger that has committed lately may be at work behind a partition. */
-    void leadIfAbandoned() {
+    /** For upkeep that is due. A stranger that has committed lately, and since this process began, may be at work behind a partition. */
+    void leadIfAbandoned(long processStartMillis) {
+        long latelyMillis = Math.max(processStartMillis, table.nowMillis() - ABANDONED_AFTER.toMillis());
         TableState state = table.head().peek();
-        if (hasPeers
-                && state.exists()
-                && (state.sequencer() == null || table.nowMillis() - state.timeMillis() > ABANDONED_AFTER.toMillis())) {
+        if (hasPeers && state.exists() && (state.sequencer() == null || state.timeMillis() < latelyMillis)) {
             takeOver(() -> router.takeOver(state));
         }
     }

@@ -39,6 +39,7 @@ final class UpkeepSchedule {
     private final TableFinder finder;
     private final TableShares shares;
     private final ChangeNotes notes;
+    private final long startMillis;
     private final Timetable due = new Timetable();
     private final Timetable unread = new Timetable();
     private final Timetable forWorkers = new Timetable();
@@ -53,6 +54,7 @@ final class UpkeepSchedule {
         this.finder = finder;
         this.shares = shares;
         this.notes = notes;
+        this.startMillis = resources.clock().nowMillis();
     }
 
     /** Takes in the names of this member's share that are new to it. */
@@ -176,7 +178,7 @@ final class UpkeepSchedule {
             if (shares.isPeer(sequencer)) {
                 shares.wake(sequencer, name);
             } else {
-                table.maintenance().leadIfAbandoned();
+                table.maintenance().leadIfAbandoned(startMillis);
             }
         }
     }

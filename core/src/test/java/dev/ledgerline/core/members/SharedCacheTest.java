@@ -284,6 +284,27 @@ class SharedCacheTest {
                 .hasMessageContaining("not a message from a coordinator");
     }
 
+    @Test
+    void aColdMemberThatWasSlowToSayThatItHasNothingIsNotWaitedForAgainAtOnce() {
+        List<Node> nodes = start(2, AMPLE);
+        Node reader = nodes.get(0);
+        List<Runnable> late = new ArrayList<>();
+        nodes.get(1).replies = answer -> {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            late.add(() -> reply.complete(answer.get()));
+            return reply;
+        };
+        reader.assertReads(0);
+        late.forEach(Runnable::run);
+
+        reader.assertReads(1);
+        assertThat(reader.calls).isEqualTo(1);
+
+        clock.advance(Duration.ofSeconds(2));
+        reader.assertReads(2);
+        assertThat(reader.calls).isEqualTo(2);
+    }
+
     private int damageCopyAt(Node owner) {
         int number = IntStream.range(0, OBJECTS)
                 .filter(i -> owner.object(i).isOwned(1))

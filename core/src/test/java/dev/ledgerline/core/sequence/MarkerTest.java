@@ -11,6 +11,7 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sequence.SharedChecks.Haste;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.FaultyStore;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which reads of a marker count as a proof. */
 class MarkerTest {
@@ -30,7 +33,7 @@ class MarkerTest {
             Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
             Binding.unpublished("t", Placement.inPlace("t")));
 
-    private final SharedChecks<Entry.Fence> checks = new SharedChecks<>(clock);
+    private final SharedChecks<Entry.Fence> checks = new SharedChecks<>(clock, () -> false);
     private final Marker marker = new Marker(log, checks);
 
     @AfterEach
@@ -81,5 +84,21 @@ class MarkerTest {
 
         assertThat(marker.beginProof(TERM, Haste.READ).await()).isFalse();
         assertThat(marker.isInForce(TERM)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 1"})
+    void aSmallProcessDoesNotAskAgainWhileAnAnswerIsBarelyLate(boolean isThrifty, int expectedReads) {
+        SharedChecks<Entry.Fence> shared = new SharedChecks<>(clock, () -> isThrifty);
+        SharedChecks<Entry.Fence>.Check check = shared.newCheck(term -> log.hasMarker(term.term()));
+        List<StoreStep> steps = store.recordSteps();
+        store.at(0, Kind.ANSWER.of("terms/"), () -> {
+            clock.advance(Duration.ofMillis(20));
+            shared.newProof(TERM, Haste.READ).require(check).cancel();
+        });
+
+        shared.newProof(TERM, Haste.READ).require(check).await();
+
+        assertThat(steps).filteredOn(Kind.READ.of("terms/")).hasSize(expectedReads);
     }
 }

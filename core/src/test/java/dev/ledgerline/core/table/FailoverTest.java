@@ -1,14 +1,20 @@
 package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.members.Member;
+import dev.ledgerline.core.memory.NoRoomException;
+import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -157,6 +163,76 @@ class FailoverTest {
 
         assertThat(cluster.clock.nanoTime()).isEqualTo(startNanos);
         assertThat(sequencer()).isEqualTo(third.self());
+    }
+
+    @Test
+    void aMemberThatHasJustStartedGivesItsOpinionWithoutReadingTheTable() {
+        Cluster.Node fresh = cluster.startRemote(third.self());
+        fresh.suspects.add("old");
+        missOld(heir);
+
+        heir.assertCurrent();
+
+        assertThat(sequencer()).isEqualTo(heir.self());
+        assertThat(fresh.ledger.openTables().isLoaded(TableFixture.NAME)).isFalse();
+    }
+
+    @Test
+    void requestsStopWaitingForRoomToReadATableOnceAnotherHasReadIt() {
+        Cluster.Node fresh = cluster.startRemote("fresh");
+        assertThatThrownBy(() -> IntStream.range(0, 100)
+                        .forEach(i -> fresh.ledger.openTables().awaitRoomToLoad()))
+                .isInstanceOf(NoRoomException.class);
+        cluster.clock.onNextSleepOf(Duration.ofMillis(1), fresh::assertCurrent);
+        long startNanos = cluster.clock.nanoTime();
+
+        assertThat(fresh.ledger.admit(TableFixture.NAME)).isNull();
+
+        assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void aMemberThatReachesNobodyTakesTheTableOnlyAfterMoreThanAShortPause() {
+        cutOffWhileOldWrites(third);
+        cluster.clock.advance(Duration.ofMillis(500));
+
+        assertThat(third.table().router().deposeIfQuiet(termAt(third), 0)).isFalse();
+
+        cluster.clock.advance(Duration.ofSeconds(1));
+        assertThat(third.table().router().deposeIfQuiet(termAt(third), 0)).isTrue();
+    }
+
+    @Test
+    void norDoesItWhenItsNetworkIsMendedAndAnotherMemberAnswersFirst() {
+        cluster.clock.advance(Duration.ofSeconds(5));
+        heir.ledger.watch();
+        cutOffWhileOldWrites(third);
+        assertThat(third.table().router().deposeIfQuiet(termAt(third), 0)).isFalse();
+        third.suspects.clear();
+        third.prompt.add(heir.self());
+        third.link = delivery -> {
+            cluster.clock.advance(Duration.ofSeconds(1));
+            old.append(1);
+            throw new PeerUnreachableException("its connection has yet to recover");
+        };
+
+        assertThatThrownBy(() -> third.send(Edit.add("late", 1), CommitOptions.NONE))
+                .hasMessageContaining("sequencer did not answer");
+
+        assertThat(sequencer()).isEqualTo("old");
+    }
+
+    private void cutOffWhileOldWrites(Cluster.Node node) {
+        node.append(1);
+        node.prompt.clear();
+        node.suspects.addAll(List.of("old", "b", "c"));
+        cluster.clock.onNextSleepOf(Duration.ofMillis(250), () -> old.append(1));
+        assertThat(node.table().router().deposeIfQuiet(termAt(node), cluster.clock.nanoTime()))
+                .isFalse();
+    }
+
+    private static Entry.Fence termAt(Cluster.Node node) {
+        return node.table().log().head().peek().sequencer();
     }
 
     private void greet() {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Idle tables cost nothing and still get their upkeep, and busy ones are shared among the members. */
@@ -260,15 +261,31 @@ class ManyTablesTest {
     }
 
     @Test
-    void idleTablesLeaveABusyOneRoomForItsTail() {
-        List<String> names = create(a, 60);
+    void upkeepThatIsDueDoesNotWaitForASequencerThatDiedBeforeThisProcessBegan() {
+        b.ledger.create("brief", Cluster.DEFINITION.withRetention(Duration.ofSeconds(30)));
+        append(b, "brief", 15);
+        cluster.clock.advance(Duration.ofHours(2));
+        append(b, "brief", 15);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        Cluster.Node next = cluster.start("next");
+        cluster.meet(next);
+
+        runSchedule(next);
+
+        assertThat(isCleaned("brief")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 40", "3, 200"})
+    void idleTablesLeaveABusyOneRoomForItsTail(int count, int commits) {
+        List<String> names = create(a, count);
         OpenTables tables = a.ledger.openTables();
         tables.fit();
-        append(a, "n0", 40);
+        append(a, "n0", commits);
         tables.fit();
 
         long all = a.ledger.resources().memory().totalBytes() / 6;
-        assertThat(tables.maxTailBytes("n0")).isGreaterThan(all / 3);
+        assertThat(tables.maxTailBytes("n0")).isGreaterThan(all / 2);
         assertThat(names.stream().mapToLong(tables::maxTailBytes).sum()).isLessThanOrEqualTo(all);
     }
 

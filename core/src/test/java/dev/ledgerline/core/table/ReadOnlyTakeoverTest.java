@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.Pause;
 import dev.ledgerline.core.store.StoreException;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +62,27 @@ class ReadOnlyTakeoverTest {
                 assertThat(refusal.get()).hasMessageContaining("takeover of the table is unfinished");
             }
             assertThat(command.files(At.newest()).keySet()).isEqualTo(kept);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "read-only-command-amid-a-takeover", failsWith = "the refusal of a read")
+    void itReadsATableWhoseTakeoverWasInterrupted() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node sequencer = cluster.startRemote("sequencer");
+            sequencer.append(1);
+            cluster.loseMilestones();
+            sequencer.table().log().log().markers().endAll();
+            Cluster.Node command = cluster.start();
+            command.store.onEveryStep(step -> {
+                if (step.kind() == Kind.CREATE || step.kind() == Kind.DELETE) {
+                    throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
+                }
+            });
+
+            assertThat(catchThrowable(command::assertCurrent))
+                    .as("the refusal of a read")
+                    .isNull();
         }
     }
 }

@@ -35,7 +35,7 @@ public final class VersionWatch implements AutoCloseable {
     public VersionWatch(Ledger ledger, Lane lane) {
         this.ledger = ledger;
         this.lane = lane;
-        this.looks = new TableLooks(lane.places());
+        this.looks = new TableLooks(lane.places(), System::nanoTime);
     }
 
     /** Runs {@code step} when the version exists or the time is up, unless the client has gone by then. */
