@@ -8,9 +8,8 @@ Fixed. Broke the promise of `backup --check`.
 
 **Cause.** A copy was compared only with its own checksum while its entry stayed in one run.
 
-**Fix.** `--check` also reads the original. If that differs, both contents are kept, and the command fails once and names the file, since it cannot tell which is sound. A plain backup still reads no file whose entry is unchanged, and takes a changed file in a new run for a new file.
+**Fix.** `--check` also reads the original. If that differs, both contents are kept, and the command fails once and names the file, since it cannot tell which is sound. A plain backup still reads no file whose entry is unchanged. A file that [rots](rot-replaced-a-sound-copy.md) is told from one that was written.
 
 **Test.** `LastingBackupsTest.aCheckKeepsBothContentsOfAFileThatHasChangedInPlaceAndSaysSo`.
-`LastingBackupsTest.aFileThatRotsDoesNotReplaceItsSoundCopy`, an expected failure, shows a plain backup that copies a rotten file.
 
 **Cost.** `--check` reads the table's data too.

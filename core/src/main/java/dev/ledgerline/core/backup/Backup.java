@@ -3,6 +3,7 @@ package dev.ledgerline.core.backup;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PinInfo;
+import dev.ledgerline.core.backup.EntriesSince.Fate;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.run.RowBatch;
@@ -18,12 +19,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to copy a pinned version into a {@link BackupFolder}. Not thread-safe.
@@ -33,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * read met the version's own file, and only then is the manifest written.
  */
 public final class Backup {
+    private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
     private static final String REMEDY = "No backup was made, and the earlier ones are unchanged. Put the file back or"
             + " remove its entry, or pass --allow-missing to back up the entry without it.";
 
@@ -115,7 +123,8 @@ public final class Backup {
                     last == null || options.readsBack()
                             ? List.of()
                             : last.image().storedRuns());
-            List<RunRef> index = copyFiles(image, data, requirePin);
+            List<RunRef> index =
+                    copyFiles(image, data, new EntriesSince(last, folder.storage(), image, log), requirePin);
             Manifest manifest = new Manifest(image, index, tally.reportOn(image).missingFiles(), false);
             long number = publish(manifest, log, requirePin);
             if (options.readsBack()) {
@@ -228,7 +237,7 @@ public final class Backup {
         }
     }
 
-    private List<RunRef> copyFiles(TableImage image, DataFolders data, Runnable requirePin) {
+    private List<RunRef> copyFiles(TableImage image, DataFolders data, EntriesSince since, Runnable requirePin) {
         try (CopyIndex index = new CopyIndex(folder)) {
             Snapshot files = options.allowsMissing()
                     ? data.narrow(image.files(), index.runs(), folder.storage())
@@ -238,9 +247,9 @@ public final class Backup {
                 return List.of();
             }
             long stride = options.readsBack() ? 1 : files.liveFiles() / SAMPLED_COPIES + 1;
-            if (new Pass(data, index, stride).run(files, requirePin) && stride > 1) {
+            if (new Pass(data, since, index, stride).run(files, requirePin) && stride > 1) {
                 tally.forgetUnsound();
-                new Pass(data, index, 1).run(files, requirePin);
+                new Pass(data, since, index, 1).run(files, requirePin);
             }
             return index.runs();
         }
@@ -270,13 +279,15 @@ public final class Backup {
     /** One walk over the data files. */
     private final class Pass {
         private final DataFolders data;
+        private final EntriesSince since;
         private final CopyIndex index;
         private final long stride;
         private long position = resources.platform().randomLong() >>> 2;
         private volatile boolean hasMetDamage;
 
         /** @param stride one in so many of the earlier copies is looked for */
-        Pass(DataFolders data, CopyIndex index, long stride) {
+        Pass(DataFolders data, EntriesSince since, CopyIndex index, long stride) {
+            this.since = since;
             this.data = data;
             this.index = index;
             this.stride = stride;
@@ -323,10 +334,22 @@ public final class Backup {
             }
             done.accept(batch.size() - doubtful.size());
             @Nullable Copy[] copies = new Copy[doubtful.size()];
+            Set<FileWalk.File> differing = ConcurrentHashMap.newKeySet();
             copier.forEach(doubtful, i -> {
-                copies[i] = copyOf(doubtful.get(i));
+                copies[i] = unlessUnsound(doubtful.get(i), () -> copyOf(doubtful.get(i), differing));
                 done.accept(1);
             });
+            if (!differing.isEmpty()) {
+                Map<String, Fate> fates =
+                        since.of(doubtful.stream().filter(differing::contains).toList());
+                copier.forEach(doubtful, i -> {
+                    FileWalk.File file = doubtful.get(i);
+                    if (differing.contains(file)) {
+                        copies[i] = unlessUnsound(
+                                file, () -> copyOfDiffering(file, fates.getOrDefault(file.path(), Fate.UNKNOWN)));
+                    }
+                });
+            }
             RowBatch rows = new RowBatch();
             for (int i = 0; i < copies.length; i++) {
                 Copy copy = copies[i];
@@ -337,43 +360,83 @@ public final class Backup {
             return rows;
         }
 
-        private @Nullable Copy copyOf(FileWalk.File file) {
-            StoredFile source = data.fileOf(file);
+        /** Adds the file to {@code differing} if it is in another run now and has other bytes than its sound copy. */
+        private Copy copyOf(FileWalk.File file, Set<FileWalk.File> differing) {
             Copy earlier = file.copy();
-            Copy own = file.ownCopy();
-            try {
-                // Neither a size nor a date shows that a path which is in another run now has the same content.
-                if (earlier != null
-                        && isSound(earlier, file)
-                        && (own != null
-                                ? !hasChanged(source, own)
-                                : source.checksum(ContentCheck.NONE) == earlier.checksum())) {
-                    return earlier.inRun(file.run());
-                }
-                if (own != null) {
+            if (earlier == null || !isSound(earlier, file)) {
+                if (file.ownCopy() != null) {
                     hasMetDamage = true;
                 }
-                return folder.copies().store(source, file, copier.check(), tally::copied);
-            } catch (StoredFile.Unsound problem) {
-                tally.unsound(problem);
-                // A lost copy must no longer pass for this entry's.
-                return own == null ? null : own.inRun(~file.run());
+                return store(file);
+            } else if (file.ownCopy() != null) {
+                return options.readsBack() && hasChanged(file, earlier) ? storeChanged(file, earlier) : earlier;
             }
+            // Neither a size nor a date shows that a path which is in another run now has the same content.
+            if (data.fileOf(file).checksum(ContentCheck.NONE) != earlier.checksum()) {
+                differing.add(file);
+            }
+            return earlier.inRun(file.run());
         }
 
-        /** Only a check looks. A copy outlives an original that is plainly unsound. */
-        private boolean hasChanged(StoredFile source, Copy own) {
-            try {
-                if (!options.readsBack() || source.checksum(copier.check()) == own.checksum()) {
-                    return false;
+        private Copy copyOfDiffering(FileWalk.File file, Fate fate) {
+            Copy earlier = Objects.requireNonNull(file.copy());
+            if (fate != Fate.KEPT) {
+                if (fate == Fate.UNKNOWN) {
+                    requireStoredSince(file, earlier);
                 }
+                return store(file);
+            } else if (options.readsBack() && hasChanged(file, earlier)) {
+                return storeChanged(file, earlier);
+            }
+            LOG.warn(
+                    "The file {} has changed without a commit. This backup has it as it was, in {}.",
+                    data.fileOf(file).location(),
+                    folder.copies().fileOf(earlier, file).location());
+            return earlier.inRun(file.run());
+        }
+
+        /** A copy outlives an original that is plainly unsound. */
+        private boolean hasChanged(FileWalk.File file, Copy copy) {
+            try {
+                return data.fileOf(file).checksum(copier.check()) != copy.checksum();
             } catch (StoredFile.Unsound e) {
                 return false;
             }
-            report("The file " + source.location()
+        }
+
+        private Copy storeChanged(FileWalk.File file, Copy earlier) {
+            requireStoredSince(file, earlier);
+            report("The file " + data.fileOf(file).location()
                     + " has changed since it was copied. This backup has it as it is now,"
                     + " and earlier ones as it was. `ledgerline verify --data` tells whether it is sound.");
-            return true;
+            return store(file);
+        }
+
+        /** Bytes that change by themselves have rotted. */
+        private void requireStoredSince(FileWalk.File file, Copy earlier) {
+            StoredFile source = data.fileOf(file);
+            StoredFile copy = folder.copies().fileOf(earlier, file);
+            if (source.wasStoredBefore(copy)) {
+                throw new StoredFile.Unsound(
+                        source,
+                        "seems damaged: it differs from its copy " + copy.location()
+                                + ", but was not written since. If it is sound, write it again");
+            }
+        }
+
+        private Copy store(FileWalk.File file) {
+            return folder.copies().store(data.fileOf(file), file, copier.check(), tally::copied);
+        }
+
+        private @Nullable Copy unlessUnsound(FileWalk.File file, Supplier<Copy> copy) {
+            try {
+                return copy.get();
+            } catch (StoredFile.Unsound problem) {
+                tally.unsound(problem);
+                Copy own = file.ownCopy();
+                // A lost copy must no longer pass for this entry's.
+                return own == null ? null : own.inRun(~file.run());
+            }
         }
 
         private boolean isSound(Copy copy, FileWalk.File file) {

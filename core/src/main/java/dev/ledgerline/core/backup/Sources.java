@@ -91,12 +91,14 @@ record Sources(Copier copier, Recover.Options options) {
 
     private List<Backups> backupsIn(Store from, String name) {
         Matcher address = MANIFESTS.matcher(from.location());
-        return Stream.concat(
-                        Stream.of(from.under(name), from),
-                        address.matches() ? Stream.of(copier.open(address.group(1))) : Stream.empty())
+        List<Backups> addressed = address.matches() ? withBackups(copier.open(address.group(1))) : List.of();
+        return addressed.isEmpty() ? withBackups(from.under(name), from) : addressed;
+    }
+
+    private List<Backups> withBackups(Store... folders) {
+        return Stream.of(folders)
                 .map(folder -> new BackupFolder(folder, copier.resources()))
                 .filter(folder -> folder.backups().findAny().isPresent())
-                .limit(1)
                 .map(Backups::new)
                 .toList();
     }
@@ -106,10 +108,13 @@ record Sources(Copier copier, Recover.Options options) {
         if (log.matches()) {
             return List.of(inFolder(copier.open(log.group(1)), Objects.requireNonNullElse(log.group(2), "")));
         }
-        List<Placement> named = placementsOf(from, name);
-        if (!named.isEmpty()) {
-            return named.stream().map(one -> LogIn.of(from, one, name)).toList();
-        }
+        return Stream.concat(
+                        placementsOf(from, name).stream().map(one -> LogIn.of(from, one, name)),
+                        ownLogsOf(from).stream())
+                .toList();
+    }
+
+    private List<LogIn> ownLogsOf(Store from) {
         List<LogIn> own = new FolderLogs(from)
                 .logs().stream().map(one -> inFolder(from, one)).toList();
         List<LogIn> used =

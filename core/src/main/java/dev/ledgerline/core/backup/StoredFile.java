@@ -39,6 +39,12 @@ record StoredFile(Store store, String name, long size) {
         return Names.isValid(name) && store.size(name) == size;
     }
 
+    /** False if either store tells no date. */
+    boolean wasStoredBefore(StoredFile other) {
+        return store.storedMillis(name).orElse(Long.MAX_VALUE)
+                < other.store.storedMillis(other.name).orElse(Long.MIN_VALUE);
+    }
+
     /** The CRC32C of all its bytes. */
     int checksum(ContentCheck check) {
         return read(check, null, piece -> {});

@@ -7,10 +7,12 @@ import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.disk.SpillOverlay;
+import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.replay.HighestVersion;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.replay.Replay;
@@ -24,6 +26,8 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +138,34 @@ final class StoredLog implements AutoCloseable {
             throw LedgerlineException.notFound("The log in " + folder.location() + " ends without a table.");
         }
         return TableImage.of(state);
+    }
+
+    /**
+     * Hands over the commits that lead from one version to the other, and perhaps void ones too.
+     *
+     * @return false if the log no longer has them all, or has been set back since {@code from}
+     */
+    boolean forEachCommitBetween(TableImage from, TableImage to, Consumer<Entry.Commit> reader) {
+        if (from.version() >= to.version()) {
+            return from.version() == to.version() && from.timeMillis() == to.timeMillis();
+        }
+        TableState head = newest();
+        if (from.version() < head.oldestVersion()
+                || imageAt(head, from.version()).timeMillis() != from.timeMillis()) {
+            return false;
+        }
+        AtomicLong reached = new AtomicLong();
+        log.readFrom(
+                SlotSearch.firstReaching(log, head.firstSlot(), head.slot(), Slot::version, from.version() + 1),
+                head.slot(),
+                slot -> {
+                    slot.commits().stream()
+                            .filter(commit -> commit.version() > from.version() && commit.version() <= to.version())
+                            .forEach(reader);
+                    reached.set(slot.number());
+                    return true;
+                });
+        return reached.get() == head.slot();
     }
 
     private @Nullable TableState readIfSound(RootName name) {

@@ -5,10 +5,11 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.store.StoreStep;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -114,7 +115,6 @@ class LastingBackupsTest {
     }
 
     @Test
-    @KnownBug(value = "backups-kept-a-file-that-was-mended", failsWith = "the files of the newest backup")
     void aFileThatRotsDoesNotReplaceItsSoundCopy() {
         node.backup();
         site.objects().flipBit("served/t/a", 2);
@@ -123,6 +123,61 @@ class LastingBackupsTest {
         node.backup();
 
         assertThat(site.backedUp()).as("the files of the newest backup").isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checked", "restored", "expired"})
+    void aFileThatDiffersAlthoughNobodyHasStoredItIsRefusedUntilItIsPutBack(String how) {
+        site.store.setClock(site.clock::nowMillis);
+        site.store.touchAll();
+        site.clock.advance(Duration.ofSeconds(2));
+        long version = node.backup().version();
+        site.objects().flipBit("served/t/a", 2);
+        if (how.equals("restored")) {
+            node.removeEntry("a");
+            node.table().restore(version, CommitOptions.NONE);
+            node.table().checkpoint(true);
+        }
+        if (how.equals("expired")) {
+            node.outliveRetention();
+        }
+        Backup.Options options = how.equals("checked") ? CHECK : Site.PLAIN;
+
+        for (int round = 0; round < 2; round++) {
+            assertRefused(ErrorCode.CORRUPT, () -> node.backup(options))
+                    .hasMessageContainingAll("served/t/a", "data/0/a");
+            assertThat(site.backedUp()).isEqualTo(first);
+        }
+
+        site.put("served/t/a", "rows of a");
+        node.backup(options);
+        assertThat(site.backedUp()).containsAllEntriesOf(first);
+    }
+
+    @Test
+    void aFileThatIsCommittedAgainIsNewWhateverItsDate() {
+        site.store.setClock(() -> site.clock.nowMillis() + 5000);
+        node.backup();
+        site.store.setClock(site.clock::nowMillis);
+        node.add("a", "rows of A");
+        node.table().checkpoint(true);
+
+        node.backup();
+
+        assertThat(site.backedUp()).containsEntry("a", "rows of A");
+    }
+
+    @Test
+    void aBackupInsideTheFolderOfOthersIsNotTakenForThem() {
+        node.backup();
+        site.copy("backups/t/", "backups/t/t/");
+        node.append("c").backup();
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> node.recover(REPLACE, "backups/t"))
+                .hasMessageContainingAll("backups/t/manifests", "backups/t/t/manifests");
+
+        node.recover(REPLACE, "backups/t/manifests");
+        assertThat(node.contents()).containsOnlyKeys("a", "b", "c");
     }
 
     @Test
