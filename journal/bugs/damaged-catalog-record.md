@@ -8,9 +8,8 @@ Fixed. Broke the promises of `verify` and of `recover --replace`.
 
 **Cause.** Nothing checked or mended a damaged copy, and every change of a name began by reading its record.
 
-**Fix.** `verify` reports it. A new sequencer and `checkpoint --full` store another copy. If all are damaged, `drop` and `recover` work the record out from the logs, so that the old one is sealed as usual. They still fail if the record before it is lost too.
+**Fix.** `verify` reports it. A new sequencer and `checkpoint --full` store another copy. If all are damaged, `drop` and `recover` work the record out from the logs, so that the old one is sealed as usual. If earlier records are lost too, they ask every log that has had the name, and the other names' records for a rename.
 
 **Test.** `DamagedCatalogTest`.
-`DamagedCatalogTest.aTableWhoseLastTwoRecordsAreLostIsReplaced`, an expected failure, shows the loss of two records.
 
 **Cost.** None.

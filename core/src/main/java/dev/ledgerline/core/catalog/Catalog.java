@@ -10,6 +10,7 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -101,6 +102,11 @@ public final class Catalog {
 
     public boolean isMarked() {
         return mark() != null;
+    }
+
+    /** When the store was marked, by its own clock. */
+    public OptionalLong markedMillis() {
+        return root.storedMillis(MARK);
     }
 
     /** From now on, no folder is served without a record, other than {@code unexamined}. */
@@ -241,6 +247,19 @@ public final class Catalog {
         } catch (CorruptException e) {
             return newest;
         }
+    }
+
+    /** Those of a name's records that can be read, oldest first. */
+    public List<CatalogRecord> soundRecords(String name) {
+        List<CatalogRecord> sound = new ArrayList<>();
+        for (long number = 0, last = newestNumber(name).orElse(-1); number <= last; number++) {
+            try {
+                Stream.ofNullable(read(name, number)).forEach(sound::add);
+            } catch (CorruptException e) {
+                LOG.debug("Passing over the damaged {}.", e.objectName());
+            }
+        }
+        return sound;
     }
 
     /** Whether {@code record} has no successor, and is still the same: an emptied store has no successor either. */

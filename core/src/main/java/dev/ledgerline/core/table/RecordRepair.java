@@ -4,6 +4,7 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
@@ -20,35 +21,66 @@ record RecordRepair(Store root, Catalog catalog, UnnamedLogs logs) {
     /** Does nothing if the record can be read, or if several logs fit it. */
     void rebuildIfLost(String name) {
         catalog.unreadableNumber(name).ifPresent(number -> {
-            CatalogRecord before = number == 0 ? null : catalog.read(name, number - 1);
-            if (number == 0 || before != null) {
-                announcedAfter(before).or(() -> ofLeftOverLog(name, before)).ifPresent(catalog::renew);
-            }
+            List<CatalogRecord> earlier = catalog.soundRecords(name);
+            CatalogRecord before = earlier.stream()
+                    .filter(record -> record.number() == number - 1)
+                    .findAny()
+                    .orElse(null);
+            (before == null ? announcedAnywhere(name, number, earlier) : announcedAfter(before))
+                    .or(() -> ofLeftOverLog(name, number, earlier, before))
+                    .ifPresent(catalog::renew);
         });
     }
 
     /** A rename's reservation, or the seal of the table before, tells the very record. */
-    private Optional<CatalogRecord> announcedAfter(@Nullable CatalogRecord before) {
-        if (before == null) {
+    private Optional<CatalogRecord> announcedAfter(CatalogRecord before) {
+        return before.placement() == null
+                ? Optional.ofNullable(catalog.arrivalAfter(before))
+                : announcedBy(before.name(), before.placement())
+                        .filter(next -> next.follows(before))
+                        .findFirst();
+    }
+
+    /** Without the record before it, any log that has had the name may tell it, or the name from which a table came. */
+    private Optional<CatalogRecord> announcedAnywhere(String name, long number, List<CatalogRecord> earlier) {
+        if (number == 0) {
             return Optional.empty();
-        } else if (before.placement() == null) {
-            return Optional.ofNullable(catalog.arrivalAfter(before));
         }
-        return logs.endOf(before.name(), before.placement()).stream()
-                .flatMap(end -> Stream.concat(
-                        Stream.ofNullable(end.successor()),
-                        Stream.ofNullable(end.naming().departure())))
-                .filter(next -> next.follows(before))
+        List<Placement> holders = new ArrayList<>(FolderLogs.createdAs(root, name));
+        earlier.stream().map(CatalogRecord::placement).filter(Objects::nonNull).forEach(holders::add);
+        for (String other : catalog.names()) {
+            for (CatalogRecord record : catalog.soundRecords(other)) {
+                Rename rename = record.departure();
+                if (rename != null && rename.to().equals(name)) {
+                    if (rename.toNumber() == number) {
+                        return Optional.of(new CatalogRecord(
+                                name, number, rename.placement(), record.tableId(), record.key(), List.of(), null));
+                    }
+                    holders.add(rename.placement());
+                }
+            }
+        }
+        return holders.stream()
+                .distinct()
+                .flatMap(log -> announcedBy(name, log))
+                .filter(next -> next.name().equals(name) && next.number() == number)
                 .findFirst();
     }
 
-    /** It named the log that has been served and that no earlier record names, or else it freed the name. */
-    private Optional<CatalogRecord> ofLeftOverLog(String name, @Nullable CatalogRecord before) {
+    private Stream<CatalogRecord> announcedBy(String name, Placement log) {
+        return logs.endOf(name, log).stream()
+                .flatMap(end -> Stream.concat(
+                        Stream.ofNullable(end.successor()),
+                        Stream.ofNullable(end.naming().departure())));
+    }
+
+    /** It named the log that has been served, has not ended and that no earlier record names, or else it freed the name. */
+    private Optional<CatalogRecord> ofLeftOverLog(
+            String name, long number, List<CatalogRecord> earlier, @Nullable CatalogRecord before) {
         List<Placement> left = new ArrayList<>(FolderLogs.createdAs(root, name));
-        for (long number = 0; before != null && number <= before.number(); number++) {
-            CatalogRecord earlier = catalog.read(name, number);
-            left.removeIf(log -> earlier != null && log.equals(earlier.placement()));
-        }
+        earlier.forEach(record -> left.remove(record.placement()));
+        left.removeIf(
+                log -> announcedBy(name, log).anyMatch(next -> !next.name().equals(name) || next.number() <= number));
         if (left.size() > 1) {
             left.removeIf(log ->
                     Catalog.milestoneFolder(root, name, log).list("", "", 1).isEmpty());
@@ -65,7 +97,7 @@ record RecordRepair(Store root, Catalog catalog, UnnamedLogs logs) {
                         .orElse(null);
         return Optional.of(
                 before == null
-                        ? new CatalogRecord(name, 0, log, id, UNKNOWN_KEY, List.of(), null)
+                        ? new CatalogRecord(name, number, log, id, UNKNOWN_KEY, List.of(), null)
                         : before.followedBy(log, id, UNKNOWN_KEY));
     }
 }

@@ -15,6 +15,8 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -63,7 +65,10 @@ final class TableFinder {
     OpenTable open(String name) {
         OpenTable table = tables.find(name);
         if (table == null && catalog.newest(name) == null) {
-            throw notFound(name, null);
+            if (!new LateMigration(root, catalog, unnamed()).adopt(name)) {
+                throw notFound(name, null);
+            }
+            return tables.find(name);
         }
         return table;
     }
@@ -98,7 +103,12 @@ final class TableFinder {
 
     /** The wanted names that tables have, in order. It reads no other table. */
     List<String> names(Predicate<String> wanted) {
-        List<String> folders = catalog.names().stream().filter(wanted).toList();
+        Set<String> named = new TreeSet<>(catalog.names());
+        root.folders("").stream()
+                .filter(folder -> Catalog.isName(folder) && wanted.test(folder) && !named.contains(folder))
+                .filter(new LateMigration(root, catalog, unnamed())::adopt)
+                .forEach(named::add);
+        List<String> folders = named.stream().filter(wanted).toList();
         boolean[] exist = new boolean[folders.size()];
         AtomicInteger next = new AtomicInteger();
         resources.cores().forEachBlocking(Math.min(READ_AT_ONCE, exist.length), reader -> {

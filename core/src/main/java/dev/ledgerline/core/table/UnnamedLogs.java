@@ -93,7 +93,7 @@ record UnnamedLogs(Store root, Resources resources) {
         return !new FolderLogs(root.under(location)).logs().isEmpty();
     }
 
-    private TableLog open(String name, Placement placement) {
+    TableLog open(String name, Placement placement) {
         return TableLog.open(root, Binding.unpublished(name, placement), resources);
     }
 }

@@ -3,11 +3,9 @@ package dev.ledgerline.core.backup;
 import static dev.ledgerline.core.backup.Site.REPLACE;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;
@@ -42,8 +40,19 @@ class DamagedCatalogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"first,backups", "first,served", "second,backups", "recovered,backups", "renamed,backups"})
-    void aTableWhoseRecordIsLostIsSealedAndReplaced(String kind, String from) {
+    @CsvSource({
+        "first,backups,1",
+        "first,served,1",
+        "second,backups,1",
+        "recovered,backups,1",
+        "renamed,backups,1",
+        "second,backups,2",
+        "recovered,backups,2",
+        "renamed,backups,2",
+        "second,backups,3",
+        "renamed,backups,4"
+    })
+    void aTableWhoseLastRecordsAreLostIsSealedAndReplaced(String kind, String from, int lost) {
         switch (kind) {
             case "second" -> {
                 node.table().drop();
@@ -59,7 +68,8 @@ class DamagedCatalogTest {
         node.backup();
         Table old = node.ledger.table(Site.NAME, node.info().id());
         long version = node.info().version();
-        newestCopies().forEach(copy -> site.objects().flipBit(copy, 20));
+        site.names("served/_catalog/t/9").subList(0, 2 * lost).forEach(copy -> site.objects()
+                .flipBit(copy, 20));
         Node restarted = site.start();
         assertRefused(ErrorCode.CORRUPT, restarted::info);
 
@@ -75,23 +85,6 @@ class DamagedCatalogTest {
         site.start().ledger.rebuildRecordIfLost(Site.NAME);
         site.start().table().drop();
         assertThat(site.start().create().contents()).isEmpty();
-    }
-
-    @Test
-    @KnownBug(value = "damaged-catalog-record", failsWith = "a recovery without the last two records")
-    void aTableWhoseLastTwoRecordsAreLostIsReplaced() {
-        node.backup();
-        List<String> earlier = newestCopies();
-        node.recover(REPLACE);
-        assertThat(newestCopies()).doesNotContainAnyElementsOf(earlier);
-        earlier.forEach(copy -> site.objects().flipBit(copy, 20));
-        newestCopies().forEach(copy -> site.objects().flipBit(copy, 20));
-        Node restarted = site.start();
-
-        assertThatCode(() -> restarted.recover(REPLACE))
-                .as("a recovery without the last two records")
-                .doesNotThrowAnyException();
-        assertThat(restarted.contents()).containsOnlyKeys("a");
     }
 
     private List<String> newestCopies() {

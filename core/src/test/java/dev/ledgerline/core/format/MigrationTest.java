@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -168,17 +167,22 @@ public class MigrationTest {
         assertThat(start().tables()).containsExactly("plain", "reused");
     }
 
-    /** Nothing tells it from the folder of the test above. */
-    @Test
-    @KnownBug(value = "old-import-after-the-migration", failsWith = "could not find the following")
-    void aTableThatAnOldCommandWritesAfterTheMigrationIsServed() {
+    @ParameterizedTest
+    @ValueSource(strings = {"listed", "read", "copied"})
+    void aTableThatAnOldCommandWritesAfterTheMigrationIsServed(String how) {
+        long createdMillis =
+                start().table("plain").describe(At.version(0)).time().toEpochMilli();
         removeFolder("plain");
+        store.setClock(() -> createdMillis - 60_000);
         start().migrate();
+        store.setClock(() -> createdMillis + (how.equals("copied") ? 60_000 : 100));
         MemoryStore imported = oldStore();
-        imported.list("plain/", "", 100)
-                .forEach(name -> store.objects().create(name, ByteBuffer.wrap(imported.read(name))));
+        imported.list("plain/", "", 100).forEach(name -> store.create(name, ByteBuffer.wrap(imported.read(name))));
 
-        assertThat(start().tables()).contains("plain");
+        if (how.equals("read")) {
+            assertThat(describe("plain").version()).isOne();
+        }
+        assertThat(start().tables().contains("plain")).isEqualTo(!how.equals("copied"));
     }
 
     @Test
