@@ -13,7 +13,7 @@ Fixed, for a step under a running process and for a clock that is wrong at the s
 
 **Fix, across starts.** On a directory a period must also have been measured. The measure is the machine's uptime, which goes on between processes. Coordinators
 every ten minutes, and each vacuum, store the stretch of dates that it has covered. A process goes on with a stretch if its date less its uptime is the same, and else
-begins one. `MeasuredTime` leaves out what lies between stretches, for versions, keys and writers' notes. That also covers a paused virtual machine whose clock is then set.
+begins one. `MeasuredTime` leaves out what lies between stretches and before the first, for versions, keys and writers' notes. That also covers a paused virtual machine whose clock is then set.
 A [slow clock](slow-clock-at-one-start.md) took one more rule.
 
 | Option | Why not |
@@ -24,10 +24,9 @@ A [slow clock](slow-clock-at-one-start.md) took one more rule.
 | Ask the operator after a long rest | Cleanup and automatic vacuum have nobody to ask |
 | Monotonic time alone | It stands still while a laptop sleeps. `/proc/uptime` tells a suspension from a step |
 
-**What is left.** Dates before a store's first stretch are believed, so the clock must be right at the first start after the upgrade. If one process ignores a step
-while another on the same directory starts with it, the time for which both run counts twice at the second.
+A [step between two starts](clock-set-between-two-starts.md) took a note of its own.
 
 **Test.** `OnlyClockTest`, and `WrongClockTest` for two clocks.
-`OnlyClockTest.aFirstStartWithAClockThatIsAheadEndsNothingEarly`, an expected failure, shows the wrong clock at the first start.
 
 **Cost.** On a directory, each restart of the machine lengthens periods by the time from its last coordinator's end to the next one's start, and by up to ten minutes more.
+Earlier releases measured nothing, so periods that were under way begin again at the upgrade.

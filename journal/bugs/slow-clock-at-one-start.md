@@ -11,9 +11,8 @@ Seven seconds after the commit, the version before it had expired, and vacuum de
 
 **Fix.** A process deletes every other clock's stretch that ends after its own time, and no longer only those that begin after it. And it goes on with a stretch
 only if no other clock's has ended since.
+A process dates no commit until its stretch is stored, unless the newest is of its own clock, or there is none that could vouch for anything.
 
-**What is left.** The slow coordinator must have stored its stretch. It tries that as it starts, and every ten minutes; commits do not wait for it.
+**Test.** `OnlyClockTest.aRunWithAClockThatIsBehindEndsNothingEarly` and `aSlowClockDatesNoCommitUntilTheStoreHasItsRecord`.
 
-**Test.** `OnlyClockTest.aRunWithAClockThatIsBehindEndsNothingEarly`.
-
-**Cost.** After such a run, periods that were under way may begin again.
+**Cost.** After such a run, periods that were under way may begin again. A process's first commit lists one more folder.

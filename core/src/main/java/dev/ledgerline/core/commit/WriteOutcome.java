@@ -52,7 +52,7 @@ final class WriteOutcome {
     }
 
     void notePrepared() {
-        preparedMillis = table.clock().latestMillis();
+        preparedMillis = table.clock().commitMillis();
     }
 
     /** @param anew given the time, returns entries that end with a commit or a skipped epoch, or throws a refusal */

@@ -3,12 +3,13 @@ package dev.ledgerline.core.replay;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /** When things reached the store, by its own dates. A commit's date is earlier if its writer stood still. Thread-safe. */
-public record StoreDates(Store logFolder) {
+public record StoreDates(Store logFolder, RetentionClock clock) {
     /** S3 tells whole seconds. */
     public static final long RESOLUTION_MILLIS = 1000;
 
@@ -33,9 +34,13 @@ public record StoreDates(Store logFolder) {
                 .findAny();
     }
 
-    /** False if the table has been copied since, which dates every object anew. The log's first slot is never deleted. */
+    /**
+     * False if the table has been copied since, which dates every object anew. The log's first slot is never deleted. After
+     * a step of the clock that a sequencer has left out, its late date shows no copy.
+     */
     public boolean reachBackTo(long timeMillis) {
         return logFolder.storedMillis(SlotName.ofFence(0).objectName()).orElse(Long.MAX_VALUE)
-                <= timeMillis + RESOLUTION_MILLIS;
+                        <= timeMillis + RESOLUTION_MILLIS
+                || clock.hasLeftStepOut();
     }
 }

@@ -54,7 +54,7 @@ public record TableLog(
         Roots roots = new Roots(storage, log);
         History history = new History(storage, log, roots);
         Leadership leadership = new Leadership();
-        Versions versions = new Versions(log, roots, new StoreDates(storage.store()), clock);
+        Versions versions = new Versions(log, roots, new StoreDates(storage.store(), clock), clock);
         SetBackCheck setBack = new SetBackCheck(storage, binding.placement().folder(root), versions.witnesses());
         Head head = new Head(storage, log, history, leadership, setBack);
         return new TableLog(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells time that is known to have passed from time that a clock only shows. A machine's uptime measures it, also between
  * two processes, and empty objects name the stretches that have been measured. What lies between two stretches may have
- * been a rest or a step of the clock. Thread-safe.
+ * been a rest or a step of the clock, and so may what lies before the first. Thread-safe.
  */
 final class MeasuredTime {
     private static final Pattern NAME = Pattern.compile("(\\d{1,18})_(\\d{1,18})_(-?\\d{1,18})");
@@ -24,6 +24,7 @@ final class MeasuredTime {
     private final SteadyClock clock;
     private final long startUpMillis;
     private volatile @Nullable Listed listed;
+    private volatile boolean mayDate;
 
     /** @param bootMillis the date less the uptime. It stays the same until the machine restarts or its clock is set */
     private record Stretch(long fromMillis, long untilMillis, long bootMillis) {
@@ -63,7 +64,28 @@ final class MeasuredTime {
             unmeasuredMillis += Math.max(0, reachedMillis - earlier.untilMillis);
             reachedMillis = Math.min(reachedMillis, earlier.fromMillis);
         }
-        return unmeasuredMillis;
+        return now.steadyMillis() - reachedMillis - unmeasuredMillis >= period.toMillis()
+                ? unmeasuredMillis
+                : now.steadyMillis();
+    }
+
+    /** Throws while another clock's stretch could vouch for this one's dates, which may be slow. */
+    void prepareToDate() {
+        if (mayDate) {
+            return;
+        }
+        SteadyClock.Reading now = clock.read();
+        List<Stretch> stored = list(now);
+        try {
+            if (stored.isEmpty() || !stored.get(0).isOnScaleOf(own(stored, now))) {
+                record();
+            }
+        } catch (StoreException refused) {
+            if (!stored.isEmpty()) {
+                throw refused;
+            }
+        }
+        mayDate = true;
     }
 
     /** Stores this machine's stretch up to now. Those that end in the future go, since they would vouch for a wrong clock's dates. */
@@ -72,13 +94,20 @@ final class MeasuredTime {
         List<Stretch> stored = list(now);
         Stretch own = own(stored, now);
         folder.create(own.name());
+        // Its first record stays, so that a store which has lost its later objects still knows the beginning.
+        Stretch first = stored.stream()
+                .filter(one -> one.isOnScaleOf(own) && one.fromMillis == own.fromMillis)
+                .min(Comparator.comparingLong(Stretch::untilMillis))
+                .orElse(own);
         Stream<Stretch> replaced = stored.stream()
+                .filter(one -> !one.equals(first))
                 .filter(one -> one.isOnScaleOf(own)
                         ? one.fromMillis >= own.fromMillis && one.untilMillis < own.untilMillis
                         : one.untilMillis > own.untilMillis);
         folder.delete(Stream.concat(replaced, stored.stream().skip(KEPT))
                 .map(Stretch::name)
                 .toList());
+        mayDate = true;
     }
 
     private Stretch own(List<Stretch> stored, SteadyClock.Reading now) {

@@ -23,6 +23,7 @@ public final class RetentionClock {
     public static final String FOLDER = "_clock";
 
     private static final Logger LOG = LoggerFactory.getLogger(RetentionClock.class);
+    private static final String STEP_NOTE = FOLDER + "/stepped";
     private static final Duration READ_EVERY = Duration.ofMinutes(10);
 
     /** S3 tells whole seconds. Without this allowance, a correct clock would be set back. */
@@ -36,6 +37,7 @@ public final class RetentionClock {
     private final String folder;
     private final MeasuredTime measured;
     private volatile @Nullable Long recordedUpMillis;
+    private volatile boolean hasLeftStepOut;
     private final AtomicReference<@Nullable Reading> last = new AtomicReference<>();
 
     /** The store's time, if it tells, when the machine had been up for {@code upMillis}. */
@@ -59,6 +61,27 @@ public final class RetentionClock {
     public long latestMillis() {
         OptionalLong storeMillis = storeMillis();
         return Math.max(ownTime(storeMillis).steadyMillis(), storeMillis.orElse(Long.MIN_VALUE));
+    }
+
+    /** The same for a commit. It throws until other processes can tell which clock has dated it. */
+    public long commitMillis() {
+        long millis = latestMillis();
+        if (!store.isRemote()) {
+            measured.prepareToDate();
+        }
+        if (!hasLeftStepOut && own.read().machineMillis() > latestMillis() + AGREEMENT_MILLIS) {
+            store.create(folder + STEP_NOTE);
+            hasLeftStepOut = true;
+        }
+        return millis;
+    }
+
+    /** Whether any process has dated commits without a step ahead, which the store and later processes may have made. */
+    public boolean hasLeftStepOut() {
+        if (!hasLeftStepOut && store.read(folder + STEP_NOTE) != null) {
+            hasLeftStepOut = true;
+        }
+        return hasLeftStepOut;
     }
 
     /** The time that both clocks have reached, by which to judge whether a period is over. */

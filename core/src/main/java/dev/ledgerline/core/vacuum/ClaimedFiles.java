@@ -65,7 +65,7 @@ final class ClaimedFiles {
                                 .mapToLong(DatedRun::newestVersion)
                                 .max()
                                 .orElse(0));
-        this.latestMillis = new StoreDates(storage.store()).reachBackTo(removedMillis)
+        this.latestMillis = new StoreDates(storage.store(), table.clock()).reachBackTo(removedMillis)
                 ? Math.max(removedMillis, arrivedMillis) + StoreDates.RESOLUTION_MILLIS
                 : Long.MAX_VALUE;
     }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
@@ -148,7 +148,6 @@ class OnlyClockTest {
     }
 
     @Test
-    @KnownBug(value = "only-clock-is-wrong", failsWith = "files vacuumed within their retention")
     void aFirstStartWithAClockThatIsAheadEndsNothingEarly() {
         shareClock(true);
         node.append(1);
@@ -161,6 +160,46 @@ class OnlyClockTest {
         assertThat(vacuumAt(cluster.start()))
                 .as("files vacuumed within their retention")
                 .isZero();
+        cluster.clock.advance(LONGER);
+        assertThat(vacuumAt(cluster.start())).isOne();
+    }
+
+    @Test
+    void aSlowClockDatesNoCommitUntilTheStoreHasItsRecord() {
+        shareClock(true);
+        node.append(1);
+        vacuum();
+        cluster.clock.advance(MONTH);
+        vacuum();
+        cluster.clock.setWrongBy(Duration.ofDays(-20));
+        Cluster.Node slow = cluster.start();
+        slow.store.failAlways(StoreStep.Kind.CREATE.of("_clock/"));
+        slow.ledger.tidy();
+
+        assertRefused(ErrorCode.BUSY, () -> slow.send(Edit.remove("file-1"), KEYED));
+        slow.store.heal();
+        slow.commit(Edit.remove("file-1"));
+        cluster.clock.setWrongBy(Duration.ZERO);
+
+        assertThat(vacuumAt(cluster.start())).isZero();
+    }
+
+    @Test
+    void aClockThatIsPutRightBetweenTwoStartsEndsNothingEarly() {
+        shareClock(true);
+        node.append(1);
+        cluster.clock.setWrongBy(MONTH);
+        // As if the table had been created after the step.
+        cluster.store.touchAll();
+        Cluster.Node later = cluster.start();
+        cluster.clock.advance(LONGER);
+
+        node.commit(Edit.remove("file-1"));
+
+        assertThat(later.files(At.version(1))).containsOnlyKeys("file-1");
+        assertThat(vacuumAt(later)).isZero();
+        cluster.clock.advance(LONGER);
+        assertThat(vacuumAt(later)).isOne();
     }
 
     private void shareClock(boolean storeTells) {
