@@ -62,11 +62,14 @@ public record Layout(
         return new Layout(files, removals, keys, claims, unsaved, forgottenSlot, forgottenPaths);
     }
 
-    /** Without those runs of keys. */
+    /** Without those runs of keys. A replay around damage may lack one, none of whose keys is later than its birth. */
     public Layout forgetting(List<RunId> runs) {
-        long newest = keys.stream()
-                .filter(run -> runs.contains(run.id()))
-                .mapToLong(DatedRun::newestSlot)
+        long newest = runs.stream()
+                .mapToLong(id -> keys.stream()
+                        .filter(run -> run.id().equals(id))
+                        .mapToLong(DatedRun::newestSlot)
+                        .findAny()
+                        .orElse(id.bornSlot()))
                 .reduce(forgottenSlot, Math::max);
         List<DatedRun> kept =
                 keys.stream().filter(run -> !runs.contains(run.id())).toList();
