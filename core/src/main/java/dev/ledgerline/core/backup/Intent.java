@@ -22,6 +22,12 @@ record Intent(
         @Tag("v") @Nullable Long lastOldVersion) {
     static final String NAME = "intent";
 
+    /** Ends the identity of a log's version that was asked for by number. */
+    static final String BY_NUMBER = " by number";
+
+    /** Beside it, says that no later attempt may go on in this folder. */
+    static final String GIVEN_UP = "given-up";
+
     static @Nullable Intent in(Store logFolder) {
         return Envelope.INTENT.read(logFolder, NAME, Intent.class);
     }

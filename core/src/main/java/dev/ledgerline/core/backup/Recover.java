@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.RecoveryInfo;
 import dev.ledgerline.api.RecoveryRequest;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.replay.CompactionPolicy;
@@ -23,6 +24,8 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The caller's side of one recovery: checks a {@link Source} while it copies it into the folder that the
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * it. Not thread-safe.
  */
 public final class Recover {
+    private static final Logger LOG = LoggerFactory.getLogger(Recover.class);
     private static final String REMEDY = "Nothing was recovered. Put the file back, choose another --version, or pass"
             + " --allow-missing to recover the entry without it.";
 
@@ -65,6 +69,15 @@ public final class Recover {
     /** The folder that was read, what was copied, and the table that it became. */
     public record Result(String source, CopyReport copy, RecoveryInfo table) {}
 
+    /** It is not replaced, since that takes a delete, which could land late. */
+    private static final class StaleCopy extends LedgerlineException {
+        private static final long serialVersionUID = 1;
+
+        StaleCopy(String location) {
+            super(ErrorCode.CORRUPT, "An earlier attempt has left " + location + ", which differs from its source.");
+        }
+    }
+
     public Recover(Copier copier, Options options) {
         this.copier = copier;
         this.resources = copier.resources();
@@ -74,6 +87,19 @@ public final class Recover {
 
     /** {@code begin} and {@code publish} call those methods of a coordinator's {@link Recoveries} */
     public Result run(
+            Store from,
+            String name,
+            Function<RecoveryRequest, RecoveryInfo> begin,
+            Function<String, RecoveryInfo> publish) {
+        try {
+            return attempt(from, name, begin, publish);
+        } catch (StaleCopy stale) {
+            LOG.warn("{} Starting again in a new folder.", stale.detail());
+            return new Recover(copier, options).attempt(from, name, begin, publish);
+        }
+    }
+
+    private Result attempt(
             Store from,
             String name,
             Function<RecoveryRequest, RecoveryInfo> begin,
@@ -102,7 +128,7 @@ public final class Recover {
     private String identityOf(Source source) {
         TableImage image = source.image();
         return String.join(" ", source.location(), image.tableId(), "" + image.version(), "" + image.timeMillis())
-                + (source instanceof FolderSource && options.version() != null ? " by number" : "");
+                + (source instanceof FolderSource && options.version() != null ? Intent.BY_NUMBER : "");
     }
 
     private boolean isServedTable(Source source, RecoveryInfo target) {
@@ -119,17 +145,32 @@ public final class Recover {
         }
         try {
             copyFiles(source, folder);
-            if (Prepared.in(logFolder) == null) {
+            Prepared earlier = Prepared.in(logFolder);
+            if (earlier != null) {
+                readBack(earlier.image(), logFolder);
+            } else {
                 TableImage image = rewrite(source, Storage.in(logFolder, resources));
                 new Unreported(logFolder).leave();
                 new Prepared(image, source.highestVersion(), isServedTable).writeTo(logFolder);
             }
+        } catch (StaleCopy stale) {
+            Envelope.WITNESS.create(logFolder, Intent.GIVEN_UP, "");
+            throw stale;
         } catch (CorruptException damage) {
             throw new LedgerlineException(
                     ErrorCode.CORRUPT,
                     "The copy in " + source.location() + " is not whole: " + damage.objectName()
                             + " is missing or damaged. Nothing was recovered. Put it back, or choose another --version.",
                     damage);
+        }
+    }
+
+    private void readBack(TableImage image, Store logFolder) {
+        Storage storage = Storage.in(logFolder, resources);
+        try {
+            image.storedRuns().forEach(run -> storage.readBack(run, Cores.Priority.BULK));
+        } catch (CorruptException damage) {
+            throw new StaleCopy(logFolder.location() + "/" + damage.objectName());
         }
     }
 
@@ -155,7 +196,8 @@ public final class Recover {
         if (original == null) {
             tally.leftOut(1);
         } else if (new StoredFile(folder, path, original.file().size()).isThere()) {
-            // An earlier attempt checked it before it appeared, and may have died before it was durable.
+            requireSame(original, new StoredFile(folder, path, original.file().size()));
+            // An earlier attempt may have died before it was durable.
             folder.makeDurable(path);
         } else {
             try {
@@ -164,6 +206,19 @@ public final class Recover {
             } catch (StoredFile.Unsound problem) {
                 tally.unsound(problem);
             }
+        }
+    }
+
+    private void requireSame(Source.Original original, StoredFile copy) {
+        Integer checksum = original.checksum();
+        try {
+            checksum = checksum != null ? checksum : original.file().checksum(copier.check());
+        } catch (StoredFile.Unsound lostSince) {
+            // The earlier attempt checked its copy, which is all that is left.
+            return;
+        }
+        if (!copy.has(checksum)) {
+            throw new StaleCopy(copy.location());
         }
     }
 

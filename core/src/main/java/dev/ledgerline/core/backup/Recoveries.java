@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ public final class Recoveries {
         if (!replaces && last != null && last.placement() != null && (wasTaken || isTaken())) {
             throw taken(last.placement(), source);
         }
-        Long lastOldVersion = replaces ? lastOldVersion(last, source, request.discard()) : null;
+        Long lastOldVersion = replaces ? lastOldVersion(last, request.source(), request.discard()) : null;
         if (request.replace() && request.discard() == null) {
             ifSound(() -> ledger.table(name).describeWithMarks(At.newest())).ifPresent(this::requireNoSink);
         }
@@ -168,7 +169,9 @@ public final class Recoveries {
                             + " has finished already. Nothing was written.");
         }
         Intent intent = discard == null ? soundIntentIn(holder) : null;
-        boolean isSameCopy = intent != null && intent.source().equals(source);
+        String copy = source.replaceFirst(Intent.BY_NUMBER + "$", "");
+        boolean isSameCopy = intent != null
+                && Stream.of(copy, copy + Intent.BY_NUMBER).map(KeySearch::hash).anyMatch(intent.source()::equals);
         long version =
                 isSameCopy || (intent != null && new Unreported(holder.logFolder(root)).exists()) ? soundVersion() : -1;
         if (version < 0) {
@@ -273,6 +276,7 @@ public final class Recoveries {
                     && Objects.equals(intent.follows(), last)
                     && Objects.equals(intent.lastOldVersion(), lastOldVersion)
                     && !wasPreparedInFormat3(placement)
+                    && placement.logFolder(root).read(Intent.GIVEN_UP) == null
                     && FirstSlots.isUntouched(new FirstSlots(root, name, placement, resources).state());
         } catch (CorruptException e) {
             return false;

@@ -77,7 +77,7 @@ final class VacuumCheck {
         for (Claim tombstone : held) {
             if (adds.meets(List.of(tombstone.ref()))) {
                 return "The commit adds a path whose delete by vacuum may land again until "
-                        + Instant.ofEpochMilli(Objects.requireNonNull(tombstone.heldUntilMillis()))
+                        + Instant.ofEpochMilli(heldUntilMillis(tombstone))
                         + ". Use a new name, or store the file after that time.";
             }
         }
@@ -129,9 +129,20 @@ final class VacuumCheck {
     /** A look for a file of these would prove nothing yet. */
     private List<Claim> held(TableState state) {
         return state.layout().claims().stream()
-                .filter(claim -> claim.heldUntilMillis() != null
-                        && claim.heldUntilMillis() > table.clock().earliestMillis())
+                .filter(claim -> heldUntilMillis(claim) > 0
+                        && heldUntilMillis(claim) > table.clock().earliestMillis())
                 .toList();
+    }
+
+    /** Format 3 stated no holds, so there a tombstone's date must tell. */
+    private long heldUntilMillis(Claim claim) {
+        if (claim.heldUntilMillis() != null) {
+            return claim.heldUntilMillis();
+        }
+        long periodMillis = claim.madeMillis() == null
+                ? 0
+                : table.dataFiles().deletesRepeatWithin().toMillis();
+        return periodMillis == 0 ? 0 : Objects.requireNonNull(claim.madeMillis()) + periodMillis;
     }
 
     private List<Claim> unasked(TableState state, List<Claim> held) {

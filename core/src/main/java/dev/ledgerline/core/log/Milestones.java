@@ -29,6 +29,9 @@ public final class Milestones {
 
     private static final int PRUNED_AT_ONCE = 1000;
 
+    /** For a slot of format 1 or 2. */
+    public static final Slot.Stamp NO_STAMP = new Slot.Stamp(0, 0);
+
     private final Binding binding;
     private final AtomicInteger addedSincePruning = new AtomicInteger();
     private final AtomicLong recordedSlot = new AtomicLong(-1);
@@ -37,7 +40,7 @@ public final class Milestones {
     /** A confirmed slot, and the table's version and running digest after it. */
     public record Milestone(long slot, Slot.Stamp stamp, long version, long digest) {
         public SlotId slotId() {
-            return new SlotId(slot, stamp);
+            return new SlotId(slot, stamp.equals(NO_STAMP) ? null : stamp);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.state.Origin;
 import dev.ledgerline.core.state.TableState;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,13 @@ public final class OpeningSearch {
 
     /** For a state in which this request has opened no merge. */
     void requireUnusedIn(TableState state) {
-        if (anyRequest != null && anyRequest.findIn(state.layout()) != null) {
+        Receipt used = anyRequest == null ? null : anyRequest.findIn(state.layout());
+        Origin origin = state.origin();
+        if (used != null && origin != null && used.version() < origin.firstVersion()) {
+            throw LedgerlineException.notFound(
+                    "This Idempotency-Key opened a merge before the table was recovered, and that merge may have been committed."
+                            + " Look at the table before you run it again under a new key.");
+        } else if (used != null) {
             throw LedgerlineException.badRequest("This Idempotency-Key has opened a merge with another request."
                     + " Nothing was written. Give each merge a key of its own.");
         }

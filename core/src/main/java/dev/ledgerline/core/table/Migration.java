@@ -77,6 +77,8 @@ final class Migration {
         }
         if (record.tableId() == null) {
             names.finishOldDrop(name);
+        } else {
+            finder.recordMilestone(name);
         }
     }
 

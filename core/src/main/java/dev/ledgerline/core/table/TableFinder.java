@@ -9,6 +9,7 @@ import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.Milestones;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
@@ -125,6 +126,19 @@ final class TableFinder {
     /** As of the end of the log. It opens no table, so that asking after many closes none that is in use. */
     Summary summarize(String name) {
         return examine(name, Summary.NONE, open -> Summary.of(endOfOpen(open)), this::summarizeClosed);
+    }
+
+    /** For a log that ends in format 1 or 2, which had none. A damaged one gets none. */
+    void recordMilestone(String name) {
+        Placement placement = Placement.inPlace(name);
+        unnamed()
+                .endOf(name, placement)
+                .filter(end -> end.exists() && end.stamp() == null)
+                .ifPresent(end -> TableLog.open(
+                                root, Binding.of(catalog, CatalogRecord.inPlace(name, end.id())), resources)
+                        .log()
+                        .milestones()
+                        .add(new Milestones.Milestone(end.slot(), Milestones.NO_STAMP, end.version(), end.digest())));
     }
 
     /** Neither opens nor wakes the table. */

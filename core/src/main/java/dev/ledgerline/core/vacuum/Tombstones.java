@@ -35,7 +35,7 @@ record Tombstones(TableLog table, Router router) {
      * @param isShortOfRoom leaves it to a later call to merge tombstones
      */
     void add(MaskedRun deleted, boolean isShortOfRoom) {
-        add(List.of(deleted), List.of(), heldUntilMillis(), isShortOfRoom);
+        add(List.of(deleted), null, heldUntilMillis(), isShortOfRoom);
     }
 
     /** Rounded up, since only tombstones that are held equally long are merged. Otherwise a hold would never end. */
@@ -50,10 +50,11 @@ record Tombstones(TableLog table, Router router) {
     }
 
     private void add(
-            List<MaskedRun> deleted, List<RunRef> replaced, @Nullable Long heldUntilMillis, boolean isShortOfRoom) {
+            List<MaskedRun> deleted, @Nullable Claim replaced, @Nullable Long heldUntilMillis, boolean isShortOfRoom) {
         // The tombstone is born at this slot, so a writer who has seen a later one saw it after the deletes.
         TableState state = table.current();
-        long nowMillis = table.clock().latestMillis();
+        long madeMillis =
+                replaced == null ? table.clock().latestMillis() : Objects.requireNonNull(replaced.madeMillis());
         Storage storage = table.storage();
         long rows = deleted.stream().mapToLong(MaskedRun::liveRows).sum();
         List<RunRef> earlier = new ArrayList<>(state.layout().claims().stream()
@@ -70,10 +71,12 @@ record Tombstones(TableLog table, Router router) {
                 RunRef paths = storage.merge(all, state.slot(), Cores.Priority.BULK);
                 if (paths != null) {
                     router.send(new Request.AddTombstone(
-                            Stream.concat(absorbed.stream(), replaced.stream())
+                            Stream.concat(
+                                            absorbed.stream(),
+                                            Stream.ofNullable(replaced).map(Claim::ref))
                                     .map(RunRef::id)
                                     .toList(),
-                            new Claim(paths, Claim.Status.TOMBSTONE, nowMillis, heldUntilMillis)));
+                            new Claim(paths, Claim.Status.TOMBSTONE, madeMillis, heldUntilMillis)));
                 }
                 return;
             } catch (CorruptException damage) {
@@ -91,7 +94,7 @@ record Tombstones(TableLog table, Router router) {
             Long untilMillis = claim.heldUntilMillis();
             if (untilMillis != null && untilMillis <= table.clock().earliestMillis()) {
                 try {
-                    add(table.storage().openWhole(List.of(claim.ref())), List.of(claim.ref()), null, false);
+                    add(table.storage().openWhole(List.of(claim.ref())), claim, null, false);
                 } catch (CorruptException damage) {
                     if (!new ClaimCopies(table.storage()).isLostTombstone(claim, damage)) {
                         throw damage;

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.store.StoreStep;
 import java.time.Duration;
@@ -178,6 +180,44 @@ class LastingBackupsTest {
 
         node.recover(REPLACE, "backups/t/manifests");
         assertThat(node.contents()).containsOnlyKeys("a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backups", "served"})
+    void aRepeatedRecoveryKeepsNoFileThatDiffersFromItsSource(String from) {
+        node.backup();
+        assertRefused(ErrorCode.BUSY, () -> new Recover(node.copier(), REPLACE)
+                .run(node.store.under(from), Site.NAME, node.recoveries()::begin, id -> {
+                    throw LedgerlineException.busy("The request is lost.");
+                }));
+        site.objects().flipBit(site.only("served/t~", "/a"), 2);
+
+        node.recover(REPLACE, from);
+
+        assertThat(node.contents()).isEqualTo(first);
+    }
+
+    @Test
+    void aRecoveryIsKnownForARepeatWhetherOrNotItsVersionIsGiven() {
+        site.copy("served/", "snapshot/");
+        node.recover(REPLACE, "snapshot");
+        node.append("c");
+
+        assertRefused(ErrorCode.CONFLICT, () -> node.recover(FIRST, "snapshot"));
+    }
+
+    @Test
+    void theOpeningOfAMergeFromBeforeARecoveryIsNotCalledAnotherRequest() {
+        MergeRequest request = MergeRequest.of(null, 1);
+        node.table()
+                .merges()
+                .abandon(node.table().merges().open(request, "once").id());
+        node.append("c").backup();
+        node.recover(REPLACE);
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> node.table().merges().open(request, "once"));
+        node.table().merges().open(request, "new");
+        assertRefused(ErrorCode.BAD_REQUEST, () -> node.table().merges().open(MergeRequest.of(null, 2), "new"));
     }
 
     @Test

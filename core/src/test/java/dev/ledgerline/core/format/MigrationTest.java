@@ -186,6 +186,16 @@ public class MigrationTest {
     }
 
     @Test
+    void aMigratedTableThatNobodyHasWrittenNoticesTheLossOfItsLastSlot() {
+        List<String> slots = store.objects().list("plain/_ledgerline/log/", "", 100);
+        start().migrate();
+
+        store.objects().delete(slots.subList(slots.size() - 1, slots.size()));
+
+        assertRefused(ErrorCode.CORRUPT, () -> describe("plain"));
+    }
+
+    @Test
     void aDamagedFormatByteDoesNotGiveATablesNameAway() {
         String slot = "plain/_ledgerline/" + TableFixture.firstTermSlot(0);
         byte[] bytes = store.objects().read(slot).clone();

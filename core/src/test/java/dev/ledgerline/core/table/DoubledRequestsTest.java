@@ -63,6 +63,23 @@ class DoubledRequestsTest {
     }
 
     @Test
+    void soIsOneThatAReleaseWithoutHoldsHasJustVacuumed() {
+        Cluster.Node old = cluster.startRemote("");
+        old.commit(Edit.add("a", 1));
+        old.commit(Edit.remove("a"));
+        cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+        old.table().vacuum().run(false, path -> {});
+        Cluster.Node upgraded = startOnAPlainBucket();
+        cluster.store.create("t/a");
+
+        assertRefused(ErrorCode.CONFLICT, () -> upgraded.send(Edit.add("a", 1), CommitOptions.NONE))
+                .hasMessageContaining("may land again");
+
+        cluster.clock.advance(WINDOW.plusSeconds(5));
+        upgraded.commit(Edit.add("a", 1));
+    }
+
+    @Test
     void laterVacuumsNeitherKeepAPathOutNorPileUpTombstones() {
         Cluster.Node node = startOnAPlainBucket();
         for (int round = 0; round < 12; round++) {
