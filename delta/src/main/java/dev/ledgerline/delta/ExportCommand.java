@@ -25,6 +25,13 @@ public final class ExportCommand implements Callable<Integer> {
             description = "The folder to put _delta_log in: a directory, or s3://bucket/prefix.")
     private String target = "";
 
+    @Option(
+            names = "--no-copies",
+            description =
+                    "In the table's own folder, do not copy the files that have a deletion vector or a widened decimal."
+                            + " delta-rs and Polars cannot read those as they are.")
+    private boolean makesNoCopies;
+
     @Mixin
     private final StoreOption store = new StoreOption();
 
@@ -44,6 +51,7 @@ public final class ExportCommand implements Callable<Integer> {
                     table,
                     version.at(),
                     Stores.open(target),
+                    !makesNoCopies,
                     resources,
                     progress::add);
         }

@@ -70,7 +70,12 @@ final class Workspace implements AutoCloseable {
     }
 
     Path export(At at, Path target) {
-        notices = DeltaExport.run(store, TABLE, at, Stores.open(target.toString()), test.resources(), count -> {})
+        return export(at, target, true);
+    }
+
+    Path export(At at, Path target, boolean mayCopy) {
+        notices = DeltaExport.run(
+                        store, TABLE, at, Stores.open(target.toString()), mayCopy, test.resources(), count -> {})
                 .notices();
         return target;
     }

@@ -86,6 +86,7 @@ class DeletionVectorsTest extends OnSpark {
         product.output(
                 "export",
                 "exported_marks",
+                "--no-copies",
                 "--store",
                 location.substring(0, location.lastIndexOf('/')),
                 "--to-delta",
