@@ -12,6 +12,12 @@ Fixed for every coordinator whose clock agrees with the store's. Broke R1.
 
 **What is left.** History shows the wrong dates. A coordinator that disagrees with the store cannot tell which is right, and goes by those dates. So does a read from before the date of a table's creation.
 
+| Considered, not built | Why not |
+| --- | --- |
+| Show the store's dates in the history | A request for each slot, also at each Iceberg load. A copy of the store would change them |
+| Date a commit by the store, or by the earlier clock | Two clocks cannot tell a fast machine from a slow store, which would then spoil reads that are right today |
+| Store a second date while clocks agree | Dates would fall after the wrong one, and reads by time search them in order |
+
 **Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`.
 `WrongClockTest.theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock`, an expected failure, shows the future dates.
 
