@@ -8,4 +8,6 @@ Open.
 
 **Cause.** pyarrow deletes without a version's id, and vacuum lists only the notes that are visible.
 
+**Not tried.** Having vacuum list the markers under `_staging/write-`, which needs a new call in every store. No row is at risk.
+
 **Test.** `VersionedBucketTest.vacuumDeletesTheVersionsOfANoteThatAMarkerHides`, which is expected to fail.
