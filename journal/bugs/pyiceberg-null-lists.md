@@ -13,4 +13,6 @@ PyIceberg wrote holds an empty one, since nothing then tells whether it was null
 
 **Test.** `NullListsTest` in `test_pyiceberg.py`, in place of an expected failure that asked for the null itself.
 
-**Cost.** One leaf of each such list is read from each file, at PyIceberg's append and at its first plan. An append of lists that are truly empty needs the property.
+**Cost.** One leaf of each such list is read from each file, at PyIceberg's append and at its first plan. An append of lists that are truly empty needs the property,
+unless their column is `NOT NULL`. That stays open: PyIceberg has lost the nulls before it writes the file, so the right append and the wrong one are the same bytes.
+`test_lists_that_are_truly_empty_are_appended_without_a_property` is expected to fail.

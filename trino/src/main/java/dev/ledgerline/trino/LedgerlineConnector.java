@@ -19,6 +19,7 @@ final class LedgerlineConnector implements Connector {
     }
 
     private final LedgerlineClient client;
+    private final ScannedTables tables;
     private final ConnectorContext context;
     private final TrinoTypes types;
     private final ExecutorService background = Executors.newThreadPerTaskExecutor(task -> {
@@ -29,6 +30,7 @@ final class LedgerlineConnector implements Connector {
 
     LedgerlineConnector(LedgerlineClient client, ConnectorContext context) {
         this.client = client;
+        this.tables = new ScannedTables(client);
         this.context = context;
         this.types = new TrinoTypes(context.getTypeManager().getTypeOperators());
     }
@@ -42,13 +44,13 @@ final class LedgerlineConnector implements Connector {
     /** Trino calls this once for each transaction. */
     @Override
     public ConnectorMetadata getMetadata(ConnectorSession session, ConnectorTransactionHandle transaction) {
-        return new LedgerlineMetadata(client, types);
+        return new LedgerlineMetadata(client, tables, types);
     }
 
     @Override
     public ConnectorSplitManager getSplitManager() {
         return (transaction, session, table, dynamicColumns, constraint) -> new SplitSource(
-                client,
+                tables,
                 (TableScan) table,
                 context.getNodeManager().getWorkerNodes().size(),
                 background);
@@ -56,7 +58,7 @@ final class LedgerlineConnector implements Connector {
 
     @Override
     public ConnectorPageSourceProvider getPageSourceProvider() {
-        return new PageSources(client, types, background);
+        return new PageSources(tables, types, background);
     }
 
     @Override

@@ -24,6 +24,7 @@ import io.trino.spi.connector.Constraint;
 import io.trino.spi.connector.ConstraintApplicationResult;
 import io.trino.spi.connector.RelationColumnsMetadata;
 import io.trino.spi.connector.SchemaTableName;
+import io.trino.spi.expression.ConnectorExpression;
 import io.trino.spi.expression.Variable;
 import io.trino.spi.predicate.TupleDomain;
 import java.time.ZoneId;
@@ -45,11 +46,13 @@ final class LedgerlineMetadata implements ConnectorMetadata {
     private static final String SCHEMA = "default";
 
     private final LedgerlineClient client;
+    private final ScannedTables tables;
     private final TrinoTypes types;
     private final Map<String, Optional<TableScan>> newest = new ConcurrentHashMap<>();
 
-    LedgerlineMetadata(LedgerlineClient client, TrinoTypes types) {
+    LedgerlineMetadata(LedgerlineClient client, ScannedTables tables, TrinoTypes types) {
         this.client = client;
+        this.tables = tables;
         this.types = types;
     }
 
@@ -155,14 +158,15 @@ final class LedgerlineMetadata implements ConnectorMetadata {
             ConnectorSession session, ConnectorTableHandle table, Constraint constraint) {
         TableScan scan = (TableScan) table;
         TableScan narrowed = scan.narrowedTo(constraint.getSummary());
-        if (scan.counts().isPresent() || narrowed.equals(scan)) {
+        ConnectorExpression rest = RealLists.withoutZeros(constraint.getExpression());
+        if (scan.counts().isPresent() || (narrowed.equals(scan) && rest.equals(constraint.getExpression()))) {
             return Optional.empty();
         }
         TupleDomain<ColumnHandle> left = constraint
                 .getSummary()
                 .filter((column, domain) ->
                         column instanceof TableColumn own && !own.isSettledByLog() && !own.isTestedByScan());
-        return Optional.of(new ConstraintApplicationResult<>(narrowed, left, constraint.getExpression(), false));
+        return Optional.of(new ConstraintApplicationResult<>(narrowed, left, rest, false));
     }
 
     /** Takes {@code count(*)} and {@code DISTINCT} if only partition columns filter and group them. */
@@ -185,7 +189,7 @@ final class LedgerlineMetadata implements ConnectorMetadata {
             return Optional.empty();
         }
         SummaryRequest request = SummaryRequest.of(scan.request(), !used.isEmpty(), List.of(), List.of());
-        Summary summary = Failures.translating(() -> scan.tableAt(client).summary(request));
+        Summary summary = Failures.translating(() -> tables.ask(scan, found -> found.summary(request)));
         if (!summary.complete()) {
             return Optional.empty();
         }

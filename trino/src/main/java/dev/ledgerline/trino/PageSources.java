@@ -2,7 +2,6 @@ package dev.ledgerline.trino;
 
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.Plan;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorPageSource;
@@ -22,12 +21,12 @@ import java.util.stream.StreamSupport;
 
 /** On a worker, turns a split into pages. */
 final class PageSources implements ConnectorPageSourceProvider {
-    private final LedgerlineClient client;
+    private final ScannedTables tables;
     private final TrinoTypes types;
     private final Executor background;
 
-    PageSources(LedgerlineClient client, TrinoTypes types, Executor background) {
-        this.client = client;
+    PageSources(ScannedTables tables, TrinoTypes types, Executor background) {
+        this.tables = tables;
         this.types = types;
         this.background = background;
     }
@@ -53,7 +52,8 @@ final class PageSources implements ConnectorPageSourceProvider {
     private ConnectorPageSource rows(
             TableScan scan, RangeSplit split, List<TableColumn> columns, MemoryContext memory) {
         TableDefinition table = scan.definition();
-        try (Plan plan = scan.tableAt(client).plan(PlanRequest.where(split.where()), scan.version(), split.paths())) {
+        try (Plan plan = tables.ask(
+                scan, found -> found.plan(PlanRequest.where(split.where()), scan.version(), split.paths()))) {
             List<FilePiece> pieces = StreamSupport.stream(plan.spliterator(), false)
                     .flatMap(split::piecesOf)
                     .filter(piece -> scan.keepsPartition(piece.file().partitionValues(), table))

@@ -3,8 +3,6 @@ package dev.ledgerline.trino;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Summary;
 import dev.ledgerline.api.SummaryRequest;
-import dev.ledgerline.client.LedgerlineClient;
-import dev.ledgerline.client.TableClient;
 import io.trino.spi.connector.ConnectorSplit;
 import io.trino.spi.connector.ConnectorSplitSource;
 import io.trino.spi.connector.DynamicFilterSnapshot;
@@ -27,14 +25,14 @@ final class SplitSource implements ConnectorSplitSource {
     /** Each share lists all of its range. */
     private static final int MOST_SHARES = 16;
 
-    private final LedgerlineClient client;
+    private final ScannedTables tables;
     private final TableScan scan;
     private final int workers;
     private final Executor background;
     private volatile @Nullable Iterator<RangeSplit> splits;
 
-    SplitSource(LedgerlineClient client, TableScan scan, int workers, Executor background) {
-        this.client = client;
+    SplitSource(ScannedTables tables, TableScan scan, int workers, Executor background) {
+        this.tables = tables;
         this.scan = scan;
         this.workers = Math.max(1, workers);
         this.background = background;
@@ -65,17 +63,17 @@ final class SplitSource implements ConnectorSplitSource {
         if (scan.counts().isPresent()) {
             return Stream.of(RangeSplit.WHOLE);
         }
-        TableClient table = scan.tableAt(client);
         PlanRequest request = scan.narrowedTo(joins.currentPredicate()).request();
-        Summary plan = table.summary(SummaryRequest.of(request));
+        Summary plan = tables.ask(scan, table -> table.summary(SummaryRequest.of(request)));
         if (plan.files() == 0) {
             return Stream.empty();
         }
         long wanted = Math.max((long) workers * SPLITS_PER_WORKER, plan.bytes() / RangeSplit.PIECE_BYTES);
         int shares = Math.clamp(Math.ceilDiv(plan.largestBytes(), RangeSplit.PIECE_BYTES), 1, MOST_SHARES);
         int filesPerRange = Math.clamp(Math.ceilDiv(plan.files() * shares, wanted), 1, MOST_FILES_PER_SPLIT * shares);
-        return table.splits(request, filesPerRange).splits().stream().flatMap(paths -> IntStream.range(0, shares)
-                .mapToObj(share -> new RangeSplit(request.where(), paths, share, shares)));
+        return tables.ask(scan, table -> table.splits(request, filesPerRange)).splits().stream()
+                .flatMap(paths -> IntStream.range(0, shares)
+                        .mapToObj(share -> new RangeSplit(request.where(), paths, share, shares)));
     }
 
     @Override

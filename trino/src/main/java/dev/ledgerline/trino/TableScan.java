@@ -6,8 +6,6 @@ import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.Summary;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.client.LedgerlineClient;
-import dev.ledgerline.client.TableClient;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.predicate.TupleDomain;
@@ -63,10 +61,6 @@ public record TableScan(
     TableScan counting(List<TableColumn> groups, Summary summary) {
         return new TableScan(
                 name, id, location, version, definitionJson, filter, Optional.of(new Counts(groups, summary)));
-    }
-
-    TableClient tableAt(LedgerlineClient client) {
-        return client.table(name).withId(id).withDeletionVectors();
     }
 
     PlanRequest request() {

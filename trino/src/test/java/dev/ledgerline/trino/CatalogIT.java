@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.command.Launcher;
 import dev.ledgerline.command.Product;
 import dev.ledgerline.s3.S3Server;
+import io.trino.testing.TransactionBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,30 @@ record CatalogIT(Cluster cluster) {
             assertThatThrownBy(() -> cluster.rows(write)).hasMessageContaining("does not support");
         }
         assertThat(cluster.rows("TABLE kept")).containsExactly("[1]");
+    }
+
+    @Test
+    void aTransactionKeepsItsTableThroughRenames() throws IOException {
+        cluster.append("moving", "{\"id\":1}");
+        cluster.append("moving_in", "{\"id\":5}");
+        var trino = cluster.trino;
+
+        TransactionBuilder.transaction(
+                        trino.getTransactionManager(),
+                        trino.getPlannerContext().getMetadata(),
+                        trino.getAccessControl())
+                .execute(trino.getDefaultSession(), session -> {
+                    assertThat(trino.execute(session, "TABLE moving").getOnlyValue())
+                            .isEqualTo(1L);
+                    cluster.client.table("moving").renameTo("moved");
+                    assertThat(trino.execute(session, "SELECT count(*) FROM moving")
+                                    .getOnlyValue())
+                            .isEqualTo(1L);
+                    cluster.client.table("moved").renameTo("moved_on");
+                    cluster.client.table("moving_in").renameTo("moved");
+                    assertThat(trino.execute(session, "TABLE moving").getOnlyValue())
+                            .isEqualTo(1L);
+                });
     }
 
     @Test

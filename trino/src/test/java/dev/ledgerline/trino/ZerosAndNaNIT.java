@@ -31,6 +31,13 @@ record ZerosAndNaNIT(Cluster cluster) {
             x IN (REAL '-0.0', 7)             | 1, 2
             x IN (REAL 'NaN', REAL '1.5', 0)  | 1, 2, 4
             x IN (0, 7) OR x IS NULL          | 1, 2, 5
+            x IN (0, 7) OR id = 9             | 1, 2
+            x IN (REAL '-0.0', 7) OR id = 5   | 1, 2, 5
+            x NOT IN (0, 7)                   | 3, 4
+            x NOT IN (0, REAL '-0.0')         | 3, 4
+            x NOT IN (0, 7, 8) OR id = 5      | 3, 4, 5
+            x NOT IN (0, 7, NULL) OR id = 4   | 4
+            -x IN (0, 7, 8)                   | 1, 2
             x >= 0                            | 1, 2, 4
             x > 0                             | 4
             x <= REAL '-0.0'                  | 1, 2
@@ -53,9 +60,11 @@ record ZerosAndNaNIT(Cluster cluster) {
     }
 
     @Test
-    @KnownBug(value = "trino-tells-the-zeros-of-a-real-apart", failsWith = "1, 2")
+    @KnownBug(value = "trino-tells-the-zeros-of-a-real-apart", failsWith = "the rows that match 0.0")
     void soDoesOneThatTrinoKeepsToItself() {
-        assertThat(idsWhere("x IN (0, 7) OR id = 9")).containsExactly("1, 2");
+        assertThat(idsWhere("x IN (SELECT x FROM zeros WHERE id = 2) AND CASE WHEN x IN (0, 7) THEN id END > 0"))
+                .as("the rows that match 0.0")
+                .containsExactly("1, 2");
     }
 
     @Test
