@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * record as which the request may take effect, or its refusal. So the outcome is whatever has that number. Thread-safe.
  */
 public final class Decisions {
+    /** Ends the name of a decision's second object. The loss of an only one would look like no decision. */
+    private static final String SPARE = "-copy";
+
     private final Store store;
 
     /**
@@ -36,9 +39,14 @@ public final class Decisions {
 
     /** Null if no copy has been decided yet. */
     public @Nullable Decision find(String hash) {
-        Decision found = Envelope.CATALOG.read(store, hash, Decision.class);
+        Decision first = read(hash);
+        return first != null ? first : read(hash + SPARE);
+    }
+
+    private @Nullable Decision read(String name) {
+        Decision found = Envelope.CATALOG.read(store, name, Decision.class);
         if (found != null) {
-            store.makeDurable(hash);
+            store.makeDurable(name);
         }
         return found;
     }
@@ -50,9 +58,16 @@ public final class Decisions {
 
     /** Returns the decision that holds for good: {@code proposed}, unless another copy came first. */
     public Decision decide(String hash, Decision proposed) {
+        Decision spare = read(hash + SPARE);
+        if (spare != null) {
+            return spare;
+        }
         Decision first = Envelope.CATALOG.create(store, hash, proposed) ? proposed : find(hash);
         if (first == null) {
             throw LedgerlineException.busy("The catalog is being removed. Nothing was written. Try again.");
+        }
+        if (!Envelope.CATALOG.create(store, hash + SPARE, first)) {
+            store.makeDurable(hash + SPARE);
         }
         return first;
     }

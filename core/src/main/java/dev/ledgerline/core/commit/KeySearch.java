@@ -27,24 +27,32 @@ public final class KeySearch {
     private final String key;
     private final KeyBatch batch;
     private final @Nullable KeyBatch lasting;
+    private final long firstSlot;
     private final Set<RunId> asked = new HashSet<>();
     private @Nullable Receipt saved;
+    private boolean mayBeLost;
 
     public KeySearch(Storage storage, String key) {
-        this(storage, key, null);
+        this(storage, key, null, 0);
     }
 
-    /** @param lastingKey what to look for among the {@link LastingKeys}, if anything */
-    KeySearch(Storage storage, String key, @Nullable String lastingKey) {
+    /**
+     * @param lastingKey what to look for among the {@link LastingKeys}, if anything
+     * @param firstSlot that key cannot have been used before it
+     */
+    KeySearch(Storage storage, String key, @Nullable String lastingKey, long firstSlot) {
+        this.firstSlot = firstSlot;
         this.storage = storage;
         this.key = key;
         this.batch = batchOf(key);
-        this.lasting = lastingKey == null ? null : batchOf(lastingKey);
+        this.lasting = lastingKey == null ? null : batchOf(lastingKey, LastingKeys.LOST);
     }
 
-    private static KeyBatch batchOf(String key) {
-        KeyBatch batch = new KeyBatch(1);
-        batch.add(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
+    private static KeyBatch batchOf(String... keys) {
+        KeyBatch batch = new KeyBatch(keys.length);
+        for (String key : keys) {
+            batch.add(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
+        }
         return batch;
     }
 
@@ -72,6 +80,11 @@ public final class KeySearch {
                 + HexFormat.of().toHexDigits(platform.randomLong());
     }
 
+    /** Whether the search has shown that the store has lost lasting keys, of which this may be one. */
+    boolean mayBeLost() {
+        return mayBeLost;
+    }
+
     /** The key's newest use. A repair can bring back an earlier one that had expired. */
     public @Nullable Receipt findIn(Layout layout) {
         Receipt recent = Receipts.of(layout.receipts()).find(key);
@@ -79,12 +92,15 @@ public final class KeySearch {
             return recent;
         }
         for (DatedRun keys : layout.keys()) {
+            boolean isTooOld = LastingKeys.include(keys) && keys.newestSlot() < firstSlot;
             KeyBatch sought = LastingKeys.include(keys) ? lasting : batch;
-            if (sought != null && !asked.contains(keys.id())) {
+            if (sought != null && !isTooOld && !asked.contains(keys.id())) {
                 Run run = storage.runs().open(keys.ref());
                 run.find(sought, (index, row) -> {
                     Receipt found = KeyRows.read(keys, run, row);
-                    if (saved == null || found.version() > saved.version()) {
+                    if (found.key().equals(LastingKeys.LOST)) {
+                        mayBeLost = true;
+                    } else if (saved == null || found.version() > saved.version()) {
                         saved = found;
                     }
                 });

@@ -44,7 +44,8 @@ final class LastingRefusal {
         boolean keyed = isMerge || (mayHaveCopies && request.objection() == null);
         this.isUndated = isMerge || (request.sent() != null && request.sent().isUndated());
         this.key = keyed ? keyOf(request, "") : "";
-        this.search = keyed ? new KeySearch(storage, key, isUndated ? key : null) : null;
+        long firstSlot = request.merge() == null ? 0 : request.merge().bornSlot();
+        this.search = keyed ? new KeySearch(storage, key, isUndated ? key : null, firstSlot) : null;
         this.ofFormatThree = keyed && request.options().sender().onlyAppends()
                 ? new KeySearch(storage, keyOf(request, " append"))
                 : null;

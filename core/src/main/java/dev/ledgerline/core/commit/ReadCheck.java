@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -58,7 +59,8 @@ public final class ReadCheck {
     private final List<Planned> planned = new ArrayList<>();
     private long checkedVersion;
     private long checkedSlot;
-    private Set<RunId> checkedLargeRuns = Set.of();
+    private Set<RunId> checkedRuns = Set.of();
+    private long joinableFiles;
     private @Nullable String conflict;
 
     /** A conflict by the table's isolation alone. */
@@ -163,21 +165,26 @@ public final class ReadCheck {
 
     /** Whether following the log up to {@code state} may take a long join with a key set. */
     boolean hasLongJoinLeft(TableState state) {
-        return versionsBehind(state) > 0 && !checkedLargeRuns.containsAll(runsSlowToJoin(state));
+        return versionsBehind(state) > 0
+                && runsToJoin(state)
+                                .filter(run -> !checkedRuns.contains(run.id()))
+                                .mapToLong(RunRef::rows)
+                                .sum()
+                        > QUICK_JOINED_FILES;
     }
 
-    private Set<RunId> runsSlowToJoin(TableState state) {
-        return where.keySets().isEmpty()
-                ? Set.of()
-                : state.files().runs().stream()
-                        .filter(run -> run.ref().rows() > QUICK_JOINED_FILES)
-                        .map(LiveRun::id)
-                        .collect(Collectors.toSet());
+    private Stream<RunRef> runsToJoin(TableState state) {
+        return where.keySets().isEmpty() ? Stream.empty() : state.files().refs().stream();
     }
 
     /** Examines the commits up to {@code state}, all of which must be in the log. */
     public void advance(TableState state) {
-        checkedLargeRuns = runsSlowToJoin(state);
+        advance(state, Long.MAX_VALUE);
+    }
+
+    private void advance(TableState state, long mostJoinedFiles) {
+        joinableFiles = mostJoinedFiles;
+        checkedRuns = runsToJoin(state).map(RunRef::id).collect(Collectors.toSet());
         if (versionsBehind(state) <= 0) {
             return;
         }
@@ -196,9 +203,9 @@ public final class ReadCheck {
         checkedSlot = state.slot();
     }
 
-    /** @throws LedgerlineException {@code conflict} if {@code write} may not follow {@code state} */
+    /** Throws {@code conflict} if {@code write} may not follow {@code state}, and {@code busy} if that is slow to tell. */
     void require(TableState state, Resolution write, boolean byRow) {
-        advance(state);
+        advance(state, where.keySets().isEmpty() ? Long.MAX_VALUE : QUICK_JOINED_FILES);
         String reason = conflict == null && touchesMoved(write)
                 ? "A later commit rearranged a file that this one rewrites"
                 : conflict;
@@ -355,12 +362,21 @@ public final class ReadCheck {
     private @Nullable String addedMatch(Entry.Commit commit, Supplier<List<MaskedRun>> adds) {
         boolean conflicts = serializable || commit.guarded();
         if (!(conflicts || (followsAppends && appended == null))
-                || select(new KeySets(storage, planner).narrowAlone(adds.get(), where))
+                || select(new KeySets(storage, planner).narrowAlone(toJoin(adds.get()), where))
                         .isEmpty()) {
             return null;
         }
         appended = "Version " + commit.version() + " added a file that may match the condition";
         return conflicts ? appended : null;
+    }
+
+    private List<MaskedRun> toJoin(List<MaskedRun> adds) {
+        joinableFiles -= adds.stream().mapToLong(MaskedRun::liveRows).sum();
+        if (joinableFiles < 0) {
+            throw LedgerlineException.busy(
+                    "Large commits kept overtaking the check of this write's keys. Nothing was written. Try again.");
+        }
+        return adds;
     }
 
     /** Closes {@code narrowed}. */

@@ -3,6 +3,7 @@ package dev.ledgerline.core.commit;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Position;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Receipt;
@@ -10,6 +11,7 @@ import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
 
 /**
@@ -17,7 +19,7 @@ import java.util.function.LongFunction;
  * has; nothing, if the key may have been forgotten; the refusal that its key has; and only then the table's present
  * state. Not thread-safe.
  */
-final class WriteOutcome {
+public final class WriteOutcome {
     private final TableLog table;
     private final CommitRequest request;
     private final KeySearch key;
@@ -36,9 +38,17 @@ final class WriteOutcome {
                 request.key(),
                 sent != null && sent.isUndated() && sent.text() != null
                         ? LastingKeys.keyOf(request.key(), sent.text())
-                        : null);
+                        : null,
+                0);
         this.absence = new KeyAbsence(table, request);
         this.refusal = new LastingRefusal(table.storage(), request);
+    }
+
+    /** The answer of a copy that has landed by {@code state}. That alone can be told without a sequencer. */
+    public static Optional<CommitResult> ofLandedCopy(TableLog table, CommitRequest request, TableState state) {
+        table.requireSame(state, request.tableId());
+        WriteOutcome outcome = new WriteOutcome(table, request);
+        return Optional.ofNullable(outcome.key.findIn(state.layout())).map(outcome::answerFrom);
     }
 
     /** Whether the answer needs no look at the actions. */
@@ -65,6 +75,13 @@ final class WriteOutcome {
             return List.of();
         }
         absence.requireCertain();
+        if (key.mayBeLost()) {
+            throw new LedgerlineException(
+                    ErrorCode.CORRUPT,
+                    "The store has lost old keys of this table, so an earlier copy of this write may have landed unrecognised."
+                            + " This one wrote nothing. If it is new, send it with the " + Position.HEADER
+                            + " of any reply.");
+        }
         if (request.schemaId() != null
                 && request.schemaId() != draft.definition().schemaId()) {
             // No outcome yet: the sender reads the actions again.

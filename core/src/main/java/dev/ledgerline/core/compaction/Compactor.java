@@ -287,7 +287,8 @@ public final class Compactor {
                     Kind.KEYS,
                     DatedRun.ids(expiredKeys),
                     0,
-                    () -> List.of(Relayout.forgettingKeys(storage, expiredKeys, slot()))));
+                    () -> List.of(Relayout.forgettingKeys(storage, expiredKeys, slot(), damaged -> table.head()
+                            .rebuild(Set.of(damaged))))));
         }
         for (List<LiveRun> inputs : CompactionPolicy.forFiles(state.files(), id -> !unavailable.contains(id))) {
             long rows = inputs.stream().mapToLong(LiveRun::liveWeight).sum();

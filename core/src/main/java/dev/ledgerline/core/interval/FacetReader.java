@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.run.WidenedDecimals;
+import java.util.Arrays;
 
 /** Reads a block's statistics as intervals, one a row. For one thread. */
 public final class FacetReader {
@@ -16,10 +17,14 @@ public final class FacetReader {
     /** The most that {@link #selectAmong} takes. */
     public static final int FEW_ROWS = MOST_BLOCK_ROWS / 16;
 
+    /** A block stores each partition value once, but decoded for every row, a text of those can take megabytes. */
+    private static final int PARTITION_TEXTS_AT_ONCE = 128;
+
     private final BlockReader blocks = new BlockReader();
     private final Buffers buffers = new Buffers();
     private final Buffers chosen = new Buffers();
     private final int[] passedAmong = new int[FEW_ROWS];
+    private final int[] slice = new int[PARTITION_TEXTS_AT_ONCE];
 
     /** Writes the rows that pass, counted from the block's start, to the front of {@code passed}, and counts them. */
     public int select(Filter filter, Part part, int block, int[] passed) {
@@ -27,8 +32,35 @@ public final class FacetReader {
         if (sieve instanceof LongSieve keys && !mayPass(filter.streams(), keys, part, block)) {
             return 0;
         }
+        if (isPartitionText(filter.streams().low)) {
+            for (int row = 0; row < part.blockRows(block); row++) {
+                passed[row] = row;
+            }
+            return selectInSlices(filter, part, block, passed, part.blockRows(block));
+        }
         int count = sieve.select(read(filter.streams(), part, block, sieve.needsLows(), sieve.needsHighs()), passed);
         return keepPresent(filter.streams(), part, block, passed, count);
+    }
+
+    private static boolean isPartitionText(@Nullable StreamId stream) {
+        return stream != null && stream.role() == StreamId.Role.PARTITION && stream.kind() == Kind.BYTES;
+    }
+
+    private int selectInSlices(Filter filter, Part part, int block, int[] rows, int count) {
+        int kept = 0;
+        for (int from = 0, to; from < count; from = to) {
+            to = sliceEnd(rows, from, count, PARTITION_TEXTS_AT_ONCE);
+            System.arraycopy(rows, from, slice, 0, to - from);
+            int passed = selectAtOnce(filter, part, block, slice, to - from);
+            System.arraycopy(slice, 0, rows, kept, passed);
+            kept += passed;
+        }
+        return kept;
+    }
+
+    private static int sliceEnd(int[] rows, int from, int count, int spannedRows) {
+        int found = Arrays.binarySearch(rows, from, count, rows[from] + spannedRows);
+        return found < 0 ? ~found : found;
     }
 
     /** Most blocks hold nothing for a narrow range, which their packed numbers show without being decoded. */
@@ -71,6 +103,12 @@ public final class FacetReader {
      * Narrows the first {@code count} of {@code rows}, which are few and ascend, to those that pass, and counts those.
      */
     public int selectAmong(Filter filter, Part part, int block, int[] rows, int count) {
+        return isPartitionText(filter.streams().low)
+                ? selectInSlices(filter, part, block, rows, count)
+                : selectAtOnce(filter, part, block, rows, count);
+    }
+
+    private int selectAtOnce(Filter filter, Part part, int block, int[] rows, int count) {
         FacetStreams streams = filter.streams();
         Kind kind = streams.low == null ? Kind.LONG : streams.low.kind();
         Vector lows = chosen.emptyLows(kind);
@@ -99,26 +137,33 @@ public final class FacetReader {
         return into;
     }
 
-    /** Narrows the first {@code count} of {@code rows} to the files that have an interval, and counts those. */
+    /** Narrows the first {@code count} of {@code rows}, which ascend, to the files that have an interval, and counts those. */
     public int keepPresent(FacetStreams streams, Part part, int block, int[] rows, int count) {
         if (count == 0 || streams.presence == null || ZoneJudge.presence(streams, part::bounds, block) == Verdict.ALL) {
             return count;
         }
+        if (streams.presence.role() == StreamId.Role.PARTITION) {
+            return keepByPartition(
+                    streams.presence, part, block, streams.aspect == Aspect.PARTITION_VALUE, rows, count);
+        }
         Vector deciding = buffers.emptyLows(streams.presence.kind());
         blocks.read(part, streams.presence, block, deciding);
-        if (streams.presence.role() == StreamId.Role.PARTITION) {
-            return keepByPartition(deciding, streams.aspect == Aspect.PARTITION_VALUE, rows, count);
-        }
         Vector records = buffers.emptyHighs(Kind.LONG);
         blocks.read(part, StreamId.NUM_RECORDS, block, records);
         return keepNotAllNull((LongVector) deciding, (LongVector) records, rows, count);
     }
 
-    private static int keepByPartition(Vector values, boolean hasValue, int[] rows, int count) {
+    private int keepByPartition(StreamId stream, Part part, int block, boolean hasValue, int[] rows, int count) {
         int kept = 0;
-        for (int i = 0; i < count; i++) {
-            if (values.isPresent(rows[i]) == hasValue) {
-                rows[kept++] = rows[i];
+        for (int from = 0, to; from < count; from = to) {
+            to = sliceEnd(rows, from, count, isPartitionText(stream) ? PARTITION_TEXTS_AT_ONCE : MOST_BLOCK_ROWS);
+            int first = rows[from];
+            Vector values = buffers.emptyLows(stream.kind());
+            blocks.read(part, stream, block, first, rows[to - 1] + 1, values);
+            for (int i = from; i < to; i++) {
+                if (values.isPresent(rows[i] - first) == hasValue) {
+                    rows[kept++] = rows[i];
+                }
             }
         }
         return kept;

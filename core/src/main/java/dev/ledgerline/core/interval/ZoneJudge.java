@@ -36,6 +36,10 @@ public final class ZoneJudge {
         return verdicts;
     }
 
+    public long retainedBytes() {
+        return buffers.retainedBytes();
+    }
+
     private int mark(Verdict[] verdicts, Verdict verdict, Filter filter, Intervals zones) {
         int count = filter.sieve().select(zones, passed);
         for (int i = 0; i < count; i++) {

@@ -11,6 +11,7 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.function.Supplier;
@@ -69,7 +70,13 @@ public record KeySets(Storage storage, Planner planner) {
         NarrowedFiles kept = new NarrowedFiles(storage.resources(), planner, files);
         try {
             for (Condition.InKeySet term : condition.keySets()) {
-                kept.narrow(open(term), term.column(), range, isShared);
+                OpenKeySet set = open(term);
+                try {
+                    kept.narrow(set, term.column(), range, isShared);
+                } catch (CorruptException damage) {
+                    // The cache can keep a set open after cleanup has taken its values.
+                    throw set.hasValuesIn(damage.objectName()) ? new NoSuchKeySetException(idOf(term), damage) : damage;
+                }
             }
             return kept;
         } catch (RuntimeException e) {
@@ -101,7 +108,7 @@ public record KeySets(Storage storage, Planner planner) {
     private static KeySet read(Storage storage, RunId id) {
         KeySet set = Envelope.KEY_SET.read(storage.store(), KeySet.objectName(id), KeySet.class);
         if (set == null) {
-            throw new NoSuchKeySetException(id);
+            throw new NoSuchKeySetException(id, CorruptException.missing(KeySet.objectName(id)));
         }
         return set;
     }

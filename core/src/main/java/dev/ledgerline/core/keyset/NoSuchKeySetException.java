@@ -9,14 +9,14 @@ import dev.ledgerline.core.store.CorruptException;
 final class NoSuchKeySetException extends LedgerlineException {
     private static final long serialVersionUID = 1;
 
-    private final String objectName;
+    private final CorruptException loss;
 
-    NoSuchKeySetException(RunId id) {
+    NoSuchKeySetException(RunId id, CorruptException loss) {
         super(ErrorCode.BAD_REQUEST, "This table has no key set " + id + ". It may have expired: send its keys again.");
-        this.objectName = KeySet.objectName(id);
+        this.loss = loss;
     }
 
     CorruptException asLoss() {
-        return CorruptException.missing(objectName);
+        return loss;
     }
 }

@@ -69,6 +69,11 @@ final class OpenKeySet {
         return set.column();
     }
 
+    boolean hasValuesIn(String objectName) {
+        RunRef values = set.values();
+        return values != null && values.id().equals(RunId.ofObject(objectName));
+    }
+
     int size() {
         return set.size();
     }

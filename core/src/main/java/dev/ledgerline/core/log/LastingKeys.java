@@ -13,6 +13,7 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * leaves the key free for other writes.
  */
 public final class LastingKeys {
+    /** The key of a row which says that some of them have been lost. It sorts after all others. */
+    public static final String LOST = "lost";
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final int BATCH_ROWS = 2048;
 
@@ -56,6 +60,16 @@ public final class LastingKeys {
             return ref == null
                     ? null
                     : new DatedRun(ref, ref.rows(), NEVER, expired.newestVersion(), expired.newestSlot());
+        }
+    }
+
+    public static DatedRun inPlaceOfLost(Storage storage, DatedRun lost, long bornSlot) {
+        try (RunWriter writer = storage.runs().writer(bornSlot, 0, MemoryBudget.Use.MAINTENANCE)) {
+            RowBatch row = new RowBatch();
+            row.addEntry(LOST, lost.newestVersion(), 0);
+            writer.append(row);
+            return new DatedRun(
+                    Objects.requireNonNull(writer.finish()), 1, NEVER, lost.newestVersion(), lost.newestSlot());
         }
     }
 

@@ -30,6 +30,10 @@ public final class MergeObjects {
     static final String PLAN = "plan";
 
     private static final String RESULT = "result-";
+
+    /** Follows a result, so that its loss shows. */
+    private static final String RECEIPT = "done-";
+
     /** A thousand results are held at once when the merge commits. */
     private static final long MAX_INLINE_BYTES = 2048;
 
@@ -77,6 +81,7 @@ public final class MergeObjects {
      * @param inlineIds those that its inline runs had in a handle
      */
     public void writeResult(int task, TaskResult handedIn, List<RunId> inlineIds) {
+        requireNotLost(task);
         Change result = handedIn.change();
         // The runs that were handed in are used up even if the task keeps a copy of them.
         SingleUse.reserveForTask(storage, result, inlineIds, id, task);
@@ -85,12 +90,28 @@ public final class MergeObjects {
         try {
             Envelope.TASK_RESULT.create(
                     storage.store(), id.objectName(RESULT + task), new TaskResult(stored, handedIn.findings()));
+            Envelope.WITNESS.create(storage.store(), id.objectName(RECEIPT + task), "");
         } catch (LedgerlineException e) {
             throw new LedgerlineException(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "The store did not confirm the result (" + e.detail() + "). Send it again.",
                     e);
         }
+    }
+
+    private void requireNotLost(int task) {
+        String name = id.objectName(RESULT + task);
+        if (storage.store().size(id.objectName(RECEIPT + task)) >= 0
+                && storage.store().size(name) < 0) {
+            throw CorruptException.missing(name);
+        }
+    }
+
+    /** Throws {@code corrupt} if one of the tasks that were found to be {@code missing} has had a result. */
+    public void requireNoneLost(List<Integer> missing) {
+        String prefix = id.objectName(RECEIPT);
+        Set<String> receipts = Set.copyOf(storage.store().list(prefix, "", MergePlan.MAX_TASKS + 1));
+        missing.stream().filter(task -> receipts.contains(prefix + task)).forEach(this::requireNotLost);
     }
 
     /** Reads by name, which no cache answers. */

@@ -150,6 +150,7 @@ public final class Results {
     }
 
     private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {
+        new MergeObjects(storage, merge.id()).requireNoneLost(missing);
         return LedgerlineException.conflict(
                 missing.size() + " of the merge's " + merge.tasks() + " tasks have no result yet, such as "
                         + missing.subList(0, Math.min(10, missing.size())) + ". Nothing was written.",

@@ -5,6 +5,7 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.index.Indexer;
 import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.interval.FacetReader;
+import dev.ledgerline.core.interval.ZoneJudge;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.EntryBatch;
 import java.util.ArrayDeque;
@@ -69,6 +70,9 @@ final class PlanContext {
     }
 
     void returnTools(PruneBuffers tools) {
+        if (tools.zones.retainedBytes() > mostIdleBytes()) {
+            tools.zones = new ZoneJudge();
+        }
         if (tools.blocks.retainedBytes() > mostIdleBytes()) {
             tools.blocks = new FacetReader();
         }

@@ -7,7 +7,7 @@ import dev.ledgerline.core.memory.Cache;
 
 /** The buffers with which one thread prunes. They are lent for a section at a time, so that plans allocate none. */
 final class PruneBuffers {
-    final ZoneJudge zones = new ZoneJudge();
+    ZoneJudge zones = new ZoneJudge();
     final IndexReader index;
     final int[] rows = new int[FacetReader.MOST_BLOCK_ROWS];
     FacetReader blocks = new FacetReader();

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,18 +65,24 @@ public final class Relayout {
         return new Relayout(bornSlot, null, List.of(mergeRecords(storage, shelf, inputs, bornSlot, priority)));
     }
 
-    /** Drops those runs of keys, but for the receipts that {@linkplain LastingKeys last}. */
-    public static Relayout forgettingKeys(Storage storage, List<DatedRun> expired, long bornSlot) {
+    /**
+     * Drops those runs of keys, but for the receipts that {@linkplain LastingKeys last}.
+     *
+     * @param rebuild tries to make the table do without a damaged run
+     */
+    public static Relayout forgettingKeys(
+            Storage storage, List<DatedRun> expired, long bornSlot, Predicate<RunId> rebuild) {
         List<DatedRun> kept = new ArrayList<>();
         for (DatedRun keys : expired) {
             try {
                 Stream.ofNullable(LastingKeys.among(storage, keys, bornSlot)).forEach(kept::add);
             } catch (CorruptException damage) {
-                if (!keys.id().equals(RunId.ofObject(damage.objectName()))) {
+                if (!keys.id().equals(RunId.ofObject(damage.objectName())) || rebuild.test(keys.id())) {
                     throw damage;
                 }
                 // Every commit looks into this run, so it must not stay for the sake of a few rows.
                 LOG.warn("Expired keys are dropped unread: {}", damage.detail());
+                kept.add(LastingKeys.inPlaceOfLost(storage, keys, bornSlot));
             }
         }
         Entry dropped = new Entry.RecordsRewritten(RecordKind.KEYS, DatedRun.ids(expired), List.of());

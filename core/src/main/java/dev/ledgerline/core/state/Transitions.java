@@ -316,7 +316,9 @@ public final class Transitions {
         int held = Swap.countHeld(runs, DatedRun::id, entry.inputs());
         // Dropping records is no shortcut: it holds for whichever of the inputs are here.
         if (outputs.isEmpty() && entry.shelf() == RecordKind.KEYS) {
-            return state.withLayout(state.layout().forgetting(entry.inputs()));
+            Layout without = state.layout().forgetting(entry.inputs());
+            // A rebuild may have passed over the run that took their lasting rows. They then expire anew.
+            return state.withLayout(state.upkeep().hasDiverged() ? without.withShelf(RecordKind.KEYS, runs) : without);
         } else if (entry.inputs().isEmpty() && Swap.countHeld(runs, DatedRun::id, outputs) == 0) {
             return outputs.stream().anyMatch(avoided)
                     ? diverge(state)

@@ -26,6 +26,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.StoreException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
@@ -236,8 +237,13 @@ final class Commits {
             return Pending.done(resultOf(commit.objecting(requireObjection(e, commit.options()))));
         }
         IndexAhead.ahead(storage, planner, state, change.adds());
-        return router.begin(new Request.Commit(commit, earlyLookup.ofCommit(change)), ageCheck(commit), pin)
-                .map(answer -> new CommitResult(answer.number(), answer.skipped()));
+        return route(commit, new Request.Commit(commit, earlyLookup.ofCommit(change)));
+    }
+
+    private Pending<CommitResult> route(CommitRequest commit, Request request) {
+        return router.begin(request, ageCheck(commit), pin)
+                .map(answer -> new CommitResult(answer.number(), answer.skipped()))
+                .recovering(StoreException.class, failure -> repeats.answerDespite(failure, commit));
     }
 
     long adopt(Change change, CommitOptions options) {
@@ -282,9 +288,7 @@ final class Commits {
     }
 
     private CommitResult resultOf(CommitRequest request) {
-        Request.Answer answer = router.begin(new Request.Commit(request), ageCheck(request), pin)
-                .finish();
-        return new CommitResult(answer.number(), answer.skipped());
+        return route(request, new Request.Commit(request)).finish();
     }
 
     private AgeCheck ageCheck(CommitRequest request) {

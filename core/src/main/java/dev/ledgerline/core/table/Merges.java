@@ -37,13 +37,13 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table's merges. Any coordinator serves any step of any of them. Thread-safe. */
@@ -168,19 +168,20 @@ public final class Merges {
     }
 
     /** The open merges, oldest first. Each is read only when it is taken, since together they may not fit in memory. */
-    public List<MergeInfo> list() {
-        List<Entry.MergeOpened> open = recovery.around(() -> table.current().merges());
-        return new AbstractList<>() {
-            @Override
-            public MergeInfo get(int index) {
-                return recovery.around(() -> info(open.get(index)));
-            }
+    public Stream<MergeInfo> eachOpen() {
+        return recovery.around(() -> table.current().merges()).stream()
+                .flatMap(merge -> recovery.around(() -> infoIfOpen(merge)).stream());
+    }
 
-            @Override
-            public int size() {
-                return open.size();
-            }
-        };
+    public List<MergeInfo> list() {
+        return eachOpen().toList();
+    }
+
+    /** Asks before and after, since cleanup takes the plan and the results of a merge that has ended. */
+    private Optional<MergeInfo> infoIfOpen(Entry.MergeOpened merge) {
+        return table.head().peek().merge(merge.id()).map(this::info).filter(read -> table.current()
+                .merge(merge.id())
+                .isPresent());
     }
 
     public MergeTask task(String id, int task) {
@@ -278,6 +279,16 @@ public final class Merges {
         TableState state = table.current();
         RunId merge = parse(id);
         Entry.MergeOpened open = state.merge(merge).orElse(null);
+        Long version = open == null
+                ? recovery.around(
+                                state,
+                                table::current,
+                                head -> Optional.ofNullable(MergeTracker.versionOf(table, head, merge)))
+                        .orElse(null)
+                : null;
+        if (version != null) {
+            return version;
+        }
         Long gathered = open == null
                         || state.sequencerAddress().isEmpty()
                         || table.head().leads(state)

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -9,6 +10,7 @@ import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.KeySearch;
 import dev.ledgerline.core.commit.ReadCheck;
+import dev.ledgerline.core.commit.WriteOutcome;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Receipt;
@@ -16,6 +18,7 @@ import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.StoreException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -43,6 +46,15 @@ final class Repeats {
                 ? null
                 : mending(head, state -> new KeySearch(storage, CommitRequest.keyOf(options, storage.platform()))
                         .findIn(state.layout()));
+    }
+
+    /** For a request that has no sequencer, since the store refuses a takeover. Throws that, unless a copy has landed. */
+    CommitResult answerDespite(StoreException failure, CommitRequest request) {
+        if (failure.isUnanswered() || request.options().idempotencyKey() == null) {
+            throw failure;
+        }
+        return recovery.around(() -> WriteOutcome.ofLandedCopy(table, request, table.current()))
+                .orElseThrow(() -> failure);
     }
 
     /** @param schemaId as in {@link Sent} */

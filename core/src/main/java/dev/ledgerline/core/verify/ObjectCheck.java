@@ -108,6 +108,7 @@ final class ObjectCheck {
                 sums(KeySets.forOpenMerge(() -> KeySets.runsOf(storage, where.condition())).stream());
             }
         });
+        check(() -> stored.requireNoneLost(stored.missingTasks(merge.tasks())));
         for (int task : stored.finishedTasks(merge.tasks())) {
             check(() -> sums(stored.result(task).runs()));
         }

@@ -198,6 +198,23 @@ class KeySetMergesTest {
     }
 
     @Test
+    void aLargeSetThatHasExpiredIsNoDamageWhereItWasUsed() {
+        Node node = cluster.start();
+        MergeRequest request = MergeRequest.of(
+                keySet(node.table(), LongStream.range(0, 100_000).toArray()).where(), 1);
+        cluster.model.apply(Model.Edit.add("a", 1));
+        node.table().merges().abandon(node.table().merges().open(request).id());
+        outliveJobs(node);
+        long version = commit(node.table(), withKeys("new", 7), CommitOptions.NONE);
+        CommitOptions read = CommitOptions.NONE.withReadVersion(version).withWhere(request.where());
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> node.table().merges().open(request))
+                .hasMessageContaining("expired");
+        assertRefused(ErrorCode.BAD_REQUEST, () -> commit(node.table(), withKeys("newer", 8), read))
+                .hasMessageContaining("expired");
+    }
+
+    @Test
     void theLossOfAnOpenMergesSetIsDamageThatNamesIt() {
         MergeInfo merge = ready(by(1002), remove("b"));
         String lost = loseTheOnlySet();

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
@@ -21,6 +22,9 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.compaction.Compactor;
+import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sort.Change;
@@ -29,11 +33,15 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +158,166 @@ class OneOutcomeTest {
         assertThat(later.verify().problems()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lostKeysThatAreKeptForGoodAreRebuiltFromTheLog(boolean lostBeforeTheyExpire) {
+        TableFixture.commit(follower.table().forUndatedRequest(), Edit.add("a", 1), true, KEYED);
+        sequencer.table().checkpoint(false);
+        if (!lostBeforeTheyExpire) {
+            outliveKeys();
+        }
+        loseRunsOfKeys();
+        Cluster.Node later = startAndForgetKeys();
+
+        assertThat(TableFixture.commit(later.table().forUndatedRequest(), Edit.add("a", 1), true, KEYED))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void orElseNoCopyThatTheyMayHaveKnownIsLetIn() {
+        TableFixture.commit(follower.table().forUndatedRequest(), Edit.add("a", 1), true, KEYED);
+        cluster.model.apply(Edit.add("a", 1));
+        sequencer.table().checkpoint(false);
+        for (int i = 0; i < 5; i++) {
+            sequencer.outliveRetention();
+        }
+        lose(sequencer.table().log().current().layout().keys().subList(0, 1));
+        Cluster.Node later = startAndForgetKeys();
+
+        assertRefused(
+                        ErrorCode.CORRUPT,
+                        () -> TableFixture.commit(later.table().forUndatedRequest(), Edit.add("a", 1), true, KEYED))
+                .hasMessageContaining("Ledgerline-Position");
+        assertThat(later.send(Edit.add("b", 1), CommitOptions.NONE.withIdempotencyKey("dated")))
+                .isEqualTo(cluster.model.version() + 1);
+    }
+
+    private void loseRunsOfKeys() {
+        lose(sequencer.table().log().current().layout().keys());
+    }
+
+    private void lose(List<DatedRun> runs) {
+        assertThat(runs).isNotEmpty();
+        cluster.store
+                .objects()
+                .delete(runs.stream()
+                        .flatMap(keys -> keys.ref().objectNames().stream())
+                        .map(name -> cluster.logFolder() + name)
+                        .toList());
+    }
+
+    private Cluster.Node startAndForgetKeys() {
+        cluster.clock.advance(Cluster.DEFINITION.keyRetention().multipliedBy(2));
+        Cluster.Node later = cluster.start();
+        later.table().checkpoint(false);
+        // Each round does one job, and one that fails is followed by a rest.
+        for (int round = 0; round < 12; round++) {
+            later.ledger.compactDue(Compactor.Size.SMALL);
+            cluster.clock.advance(Duration.ofMinutes(1));
+        }
+        return later;
+    }
+
+    @Test
+    void aRefusedDropStaysRefusedWhicheverObjectOfItsDecisionIsLost() {
+        sequencer.table().drop();
+        assertRefused(
+                ErrorCode.NOT_FOUND,
+                () -> sequencer.ledger.tableToEnd(TableFixture.NAME, null).drop("key"));
+        sequencer.ledger.create(TableFixture.NAME, Cluster.DEFINITION);
+
+        assertThat(cluster.store.objects().names())
+                .filteredOn(name -> name.contains("/keys/"))
+                .isNotEmpty()
+                .allSatisfy(lost -> {
+                    try (Cluster copy = cluster.fork()) {
+                        copy.store.objects().delete(List.of(lost));
+                        assertRefused(ErrorCode.NOT_FOUND, () -> copy.start()
+                                .ledger
+                                .tableToEnd(TableFixture.NAME, null)
+                                .drop("key"));
+                    }
+                });
+    }
+
+    @Test
+    void noSecondResultTakesThePlaceOfALostOne() {
+        String merge = sequencer.table().merges().open(MERGE).id();
+        follower.handIn(merge, 0, Edit.add("first", 1));
+        cluster.store
+                .objects()
+                .delete(cluster.objects("runs/").stream()
+                        .filter(name -> name.endsWith(".result-0"))
+                        .toList());
+
+        assertRefused(ErrorCode.CORRUPT, () -> follower.handIn(merge, 0, Edit.add("second", 1)));
+        assertRefused(ErrorCode.CORRUPT, () -> follower.table().merges().commit(merge));
+        assertRefused(ErrorCode.CORRUPT, () -> follower.table().merges().commit(merge, KEYED));
+        assertThat(follower.table().verify().problems())
+                .singleElement()
+                .asString()
+                .contains(".result-0");
+    }
+
+    @Test
+    void theLossOfKeysThatAreKeptForGoodStopsNoLaterMerge() {
+        TableFixture.commit(follower.table().forUndatedRequest(), Edit.add("a", 1), true, KEYED);
+        cluster.model.apply(Edit.add("a", 1));
+        outliveKeys();
+        for (int i = 0; i < 5; i++) {
+            sequencer.outliveRetention();
+        }
+        lose(sequencer.table().log().current().layout().keys().stream()
+                .filter(LastingKeys::include)
+                .toList());
+
+        Cluster.Node later = cluster.start();
+        assertRefused(
+                ErrorCode.CORRUPT,
+                () -> TableFixture.commit(later.table().forUndatedRequest(), Edit.add("a", 1), true, KEYED));
+        long version = later.send(Edit.add("b", 1), CommitOptions.NONE.withIdempotencyKey("dated"));
+        String merge = later.table().merges().open(MERGE).id();
+        later.handIn(merge, 0, Edit.add("merged", 1));
+        assertThat(later.table().merges().commit(merge)).isEqualTo(version + 1);
+    }
+
+    @Test
+    void aRepeatIsAnsweredThoughTheStoreTakesNoWrites() {
+        String merge = sequencer.table().merges().open(MERGE).id();
+        sequencer.handIn(merge, 0, Edit.add("merged", 1));
+        byte[] handle = smallHandle();
+        List<ToLongFunction<Cluster.Node>> writes = List.of(
+                node -> node.table().merges().commit(merge),
+                node -> send(node, weighing("b", "2"), false),
+                node -> send(node, weighing("b", "2"), true),
+                node -> node.table()
+                        .commitHandle(handle, CommitOptions.NONE.withIdempotencyKey("handle"))
+                        .version(),
+                node -> node.table().restore(1, CommitOptions.NONE.withIdempotencyKey("restore")));
+        List<Long> versions =
+                writes.stream().map(write -> write.applyAsLong(sequencer)).toList();
+
+        Cluster.Node reader = cluster.start("sequencer");
+        reader.store.failAlways(step -> step.kind() == Kind.CREATE || step.kind() == Kind.DELETE);
+
+        assertThat(writes.stream().map(write -> write.applyAsLong(reader))).isEqualTo(versions);
+        assertThatThrownBy(() -> send(reader, weighing("other", "2"), false)).isInstanceOf(LedgerlineException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aMergeThatEndsWhileTheListIsSentIsLeftOut(int retentions) {
+        Merges merges = sequencer.table().merges();
+        String ended = merges.open(MERGE).id();
+        Iterator<MergeInfo> listed = follower.table().merges().eachOpen().iterator();
+        merges.abandon(ended);
+        for (int i = 0; i < retentions; i++) {
+            sequencer.outliveRetention();
+        }
+
+        assertThat(listed).toIterable().isEmpty();
+    }
+
     @Test
     void aMergeNeverLandsByARequestThatGotAConflict() {
         Merges merges = follower.table().merges();
@@ -260,6 +428,37 @@ class OneOutcomeTest {
                 .isEqualTo(4);
         assertRefused(ErrorCode.CONFLICT, () -> cluster.start().send(Edit.add("c", 1), scanner.withEpoch("app", 2)))
                 .hasMessageContaining("backfill");
+    }
+
+    @Test
+    @KnownBug(value = "apps-never-give-way", failsWith = "the first batch of one more app")
+    void aNewAppCanCommitHoweverManyHaveEnded() {
+        Map<String, Entry.Epoch> ended = IntStream.range(0, 10_000)
+                .mapToObj(i -> new Entry.Epoch("app-" + i, 1, null))
+                .collect(Collectors.toMap(Entry.Epoch::app, epoch -> epoch));
+        sequencer
+                .table()
+                .log()
+                .sequencer()
+                .submit(draft -> List.of(new Entry.Commit(
+                        3,
+                        draft.timeMillis(),
+                        "append",
+                        null,
+                        null,
+                        Change.EMPTY,
+                        List.of(),
+                        "0".repeat(32),
+                        false,
+                        null,
+                        null,
+                        null,
+                        ended)));
+        cluster.clock.advance(Duration.ofDays(365));
+
+        assertThat(catchThrowable(() -> sequencer.send(Edit.add("a", 1), CommitOptions.NONE.withEpoch("new", 1))))
+                .as("the first batch of one more app")
+                .isNull();
     }
 
     @Test

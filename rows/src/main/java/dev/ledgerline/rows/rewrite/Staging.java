@@ -53,6 +53,10 @@ final class Staging {
         return FOLDER + "source-" + UUID.randomUUID() + ".parquet";
     }
 
+    static boolean isSourceName(String path) {
+        return path.matches(FOLDER + "source-[-\\p{XDigit}]+\\.parquet");
+    }
+
     /** Lists objects for {@link Sweep}, and for vacuum in case no command sweeps again. A task does so before it stores them. */
     void announce(String tableId, long readVersion, List<String> paths) {
         if (!paths.isEmpty()) {

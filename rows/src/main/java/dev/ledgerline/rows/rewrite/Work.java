@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.source.GivenFields;
 import java.time.Instant;
 import java.util.List;
@@ -55,7 +56,13 @@ sealed interface Work {
     }
 
     static Work of(JsonNode json) {
-        return Json.mapper().convertValue(json, Work.class);
+        Work work = Json.mapper().convertValue(json, Work.class);
+        // Any writer can state the work, and a worker reads the source with its own rights.
+        if (work instanceof Upsert upsert && !Staging.isSourceName(String.valueOf(upsert.source()))) {
+            throw LedgerlineException.badRequest(
+                    "A merge's source must be a file that the command has staged in the table's folder.");
+        }
+        return work;
     }
 
     default JsonNode toJson() {

@@ -6,6 +6,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.table.CommitUpload;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
@@ -75,14 +76,14 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         });
     }
 
-    /** A repeat may come when those versions are gone. */
+    /** A repeat may come when those versions are gone or damaged. */
     private static List<String> columnsAdded(Table table, At from, long to) {
         try {
             return LedgerlineException.afterWriting("The restore is version " + to, () -> table.describe(At.version(to))
                     .definition()
                     .columnsNotIn(table.describe(from).definition()));
         } catch (LedgerlineException e) {
-            if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+            if (e.code() == ErrorCode.OUTCOME_UNKNOWN && !(e.getCause() instanceof CorruptException)) {
                 throw e;
             }
             return List.of();

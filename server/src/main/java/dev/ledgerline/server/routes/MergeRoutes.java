@@ -58,7 +58,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                         reader -> reader.accept(new JsonList(
                                 "",
                                 "merges",
-                                merges(exchange).list().iterator(),
+                                merges(exchange).eachOpen().iterator(),
                                 tables.resources().cache(),
                                 0))));
     }
