@@ -9,6 +9,7 @@ import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.run.WidenedDecimals;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a block's statistics as intervals, one a row. For one thread. */
 public final class FacetReader {
