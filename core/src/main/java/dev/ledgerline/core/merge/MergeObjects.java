@@ -114,6 +114,11 @@ public final class MergeObjects {
         missing.stream().filter(task -> receipts.contains(prefix + task)).forEach(this::requireNotLost);
     }
 
+    /** Throws {@code corrupt} if the witness of a task's result is there, and damaged. */
+    public void verifyWitness(int task) {
+        Envelope.WITNESS.read(storage.store(), id.objectName(RECEIPT + task), String.class);
+    }
+
     /** Reads by name, which no cache answers. */
     public Change result(int task) {
         return required(task, read(task));

@@ -111,6 +111,7 @@ final class ObjectCheck {
         check(() -> stored.requireNoneLost(stored.missingTasks(merge.tasks())));
         for (int task : stored.finishedTasks(merge.tasks())) {
             check(() -> sums(stored.result(task).runs()));
+            check(() -> stored.verifyWitness(task));
         }
     }
 
