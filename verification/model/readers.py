@@ -174,7 +174,7 @@ class PyIceberg(IeeeReader):
         return kinds[term.test](term.column.name, *([term.values] if "IN" in term.test else term.values))
 
 
-EXPORT_REFUSALS = {"widen": "widened"}
+EXPORT_REFUSALS = {"widen": "as a decimal.*so a filter in Delta on Spark may miss its rows"}
 
 
 def exported(site: Site, read: Read, folder: Path) -> Path:
@@ -223,7 +223,7 @@ class Polars(DeltaRs):
     engine = "polars"
     refusals = {
         **dict.fromkeys(["vectors", "rename", "drop", "null partition"], "(?i)variantShredding|column ?mapping"),
-        "widen": "widened|SchemaError.*Decimal",
+        "widen": EXPORT_REFUSALS["widen"] + "|SchemaError.*Decimal",
     }
 
     def can_ask(self, term: Term) -> bool:
