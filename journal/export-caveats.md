@@ -1,6 +1,6 @@
 # Keeping a Delta reader from an export that it would misread
 
-Apart from the copies below, its log is all that an export can change. `Caveats` and `ReadableTypes` hold what each reader was seen to handle
+An export copies no data, so its log is all that it can change. `Caveats` and `ReadableTypes` hold what each reader was seen to handle
 (delta-rs 1.5, Polars 1.44, Delta 4.4). For anything else the export takes the mildest step that leaves no wrong row.
 
 | Step | Shuts out |
@@ -16,10 +16,3 @@ Mapping by id stops it, but by a panic, and needs field ids in every file. A ref
 It follows absolute paths, so the step is taken in every folder.
 
 A feature bars delta-rs only until delta-rs learns it. `ChangedTablesExportTest` fails when the tested release does.
-
-## Copies
-
-No log lets delta-rs apply a vector rightly, or Polars widen a decimal, and both come of plain use. So an export into the table's own folder, the only one that serves those readers, copies such files.
-That gives up "copies no data" for them; `--no-copies` keeps it. Making copies the option would have left the default export unreadable.
-
-Delta's vacuum deletes what its log does not list, and the table still needs the originals. So the log has a removal for each, dated in the year 2200 (`deltasVacuumLeavesTheOriginalOfACopy`).

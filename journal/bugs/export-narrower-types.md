@@ -1,6 +1,6 @@
 # Delta's readers missed rows of a widened decimal, or failed on it
 
-Fixed, but Polars still fails in a folder with a space. Listed as field/04 and writers/03. Breaks D8 and D7.
+The missed rows are fixed, and Polars still fails. Listed as field/04 and writers/03. Breaks D8 and D7.
 
 **Found by** two independent model testers.
 
@@ -8,11 +8,12 @@ Fixed, but Polars still fails in a folder with a space. Listed as field/04 and w
 
 **Cause.** The export took every type that fits the table's for readable. Spark cuts a filter's decimal to the file's integer, and delta-rs cuts a time to a file's milliseconds. Polars casts neither, and does not decode its table's URL.
 
-**Fix.** `ReadableTypes` lists what each reader was seen to handle. In the table's own folder, a file with a widened decimal is [copied](../export-caveats.md#copies) with the table's type. Otherwise one that has outgrown its stored integer is refused, and milliseconds [close the log to delta-rs](../export-caveats.md).
+**Fix.** `ReadableTypes` lists what each reader was seen to handle. A decimal that has outgrown its stored integer is refused, and milliseconds [close the log to delta-rs](../export-caveats.md).
 
-**Still open.** Polars' own scanner fails in a folder with a space, with no wrong row. The export names the cause and `use_pyarrow=True`. Absolute paths,
+**Still open.** Polars' own scanner fails, with no wrong row. The export names the cause and `use_pyarrow=True`. No log changes a file's type, and the export copies no data. For the space, absolute paths,
 paths through `..` and a symbolic link were tried, and all failed. Polars fails there on delta-rs's own tables too. A refusal would take these exports from the readers that they serve.
+Exporting rewritten copies of such files, and of those with vectors, worked in both readers (b2a2693d). It was undone, since an export promises to copy no data.
 
-**Test.** `ChangedTablesExportTest.aDecimalThatHasOutgrownItsStoredIntegerIsRefused`, `deltaRsIsKeptFromTimestampsInMilliseconds`, `anotherWidenedDecimalIsExportedAndNamedForPolars` and `aFolderThatPolarsCannotOpenIsNamed`. `polarsReadsAWidenedDecimal` and `aCopyKeepsNestedAndNegativeValues` read copies. `polarsReadsAFolderWithASpace` is expected to fail.
+**Test.** `ChangedTablesExportTest.aDecimalThatHasOutgrownItsStoredIntegerIsRefused`, `deltaRsIsKeptFromTimestampsInMilliseconds`, `anotherWidenedDecimalIsExportedAndNamedForPolars` and `aFolderThatPolarsCannotOpenIsNamed`. `polarsReadsAWidenedDecimal` is expected to fail.
 
 **Cost.** Refused files must be rewritten before an export.

@@ -9,9 +9,9 @@ From a file of 9,000 rows, 27 of 100 plain reads showed a deleted row and lacked
 
 **Cause.** delta-rs 1.5's compaction ignores vectors. Its scan applies a vector to the rows that reach it. Filters, skipped row groups and pages, and limits come first, and batches of 8,192 rows arrive in any order.
 
-**Fix.** In the table's own folder, the export lists [a copy without the deleted rows](../export-caveats.md#copies), which every reader handles. An export that keeps a vector is [closed to delta-rs](../export-caveats.md), for reads and writes. It also sets `delta.enableDeletionVectors`.
+**Fix.** An export with any vector is [closed to delta-rs](../export-caveats.md), for reads and writes. It also sets `delta.enableDeletionVectors`.
 A first fix left files of one row group open, for the sake of Polars. That missed batches, and no size of file is safe under `LIMIT`.
 
-**Test.** `ChangedTablesExportTest.everyReaderGetsTheRowsOfAFileWithAVectorFromItsCopy`, `deltaRsNeitherReadsNorCompactsAFileWithAVector`, which replaces the first fix's test of small files and its expected failure under `LIMIT`, and `deltaRsIsKeptFromAVectorInAFileOfWhichItCouldSkipAPart`.
+**Test.** `ChangedTablesExportTest.deltaRsNeitherReadsNorCompactsAFileWithAVector`, which replaces the first fix's test of small files and its expected failure under `LIMIT`, and `deltaRsIsKeptFromAVectorInAFileOfWhichItCouldSkipAPart`.
 
-**Cost.** The copies take time and room, and have no bounds in the log. Neither delta-rs nor Polars can read an export that keeps vectors. Polars would read most of them rightly, but it loads logs through delta-rs, and no feature was found that tells the two apart. Releases of Delta without `variantShredding` refuse too.
+**Cost.** Neither delta-rs nor Polars can read an export until its files with vectors are rewritten. Polars would read most of them rightly, but it loads logs through delta-rs, and no feature was found that tells the two apart. Releases of Delta without `variantShredding` refuse too.

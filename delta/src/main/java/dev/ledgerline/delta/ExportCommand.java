@@ -25,13 +25,6 @@ public final class ExportCommand implements Callable<Integer> {
             description = "The folder to put _delta_log in: a directory, or s3://bucket/prefix.")
     private String target = "";
 
-    @Option(
-            names = "--no-copies",
-            description =
-                    "In the table's own folder, do not copy the files that have a deletion vector or a widened decimal."
-                            + " delta-rs and Polars cannot read those as they are.")
-    private boolean makesNoCopies;
-
     @Mixin
     private final StoreOption store = new StoreOption();
 
@@ -51,7 +44,6 @@ public final class ExportCommand implements Callable<Integer> {
                     table,
                     version.at(),
                     Stores.open(target),
-                    !makesNoCopies,
                     resources,
                     progress::add);
         }

@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,7 +38,6 @@ import org.roaringbitmap.RoaringBitmap;
 class ChangedTablesExportTest {
     private static final Field ID = Field.of("id", LONG);
     private static final Field KG = Field.of("kg", LONG);
-    private static final String LEGACY_FORMAT = "spark.sql.parquet.writeLegacyFormat";
     private static final String FOUR_ROWS = "id, if(id < 2, 10L, 500L) AS kg FROM range(0, 4, 1, 1)";
 
     @AutoClose
@@ -154,80 +152,12 @@ class ChangedTablesExportTest {
         assertThat(workspace.notices()).singleElement().asString().contains("a/part-", "'kg'", "Polars");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {8, 9, 18, 30})
-    void polarsReadsAWidenedDecimal(int digits) throws Exception {
-        addWidenedDecimal(digits);
-
-        Path exported = exportWithCopies();
-
-        assertThat(Delta.read(exported).where("kg < 25000000").count()).isOne();
-        assertThat(query(exported)).contains("Polars [1]", "delta-rs [1]");
-    }
-
-    @ParameterizedTest(name = "legacy lists: {0}")
-    @ValueSource(booleans = {false, true})
-    void aCopyKeepsNestedAndNegativeValues(boolean isLegacy) throws Exception {
-        DataType wide = new DataType.Decimal(25, 1);
-        create(
-                ID,
-                KG,
-                Field.of("fees", new DataType.Array(wide, true)),
-                Field.of("rates", new DataType.Map(LONG, new DataType.Struct(List.of(Field.of("d", wide))), true)));
-        add(
-                "a",
-                "id, 500L AS kg, array(-1.5, 2.5) AS fees, map(id, named_struct('d', -0.5)) AS rates FROM range(0, 2, 1, 1)",
-                Map.of(LEGACY_FORMAT, "" + isLegacy),
-                0);
-
-        Path exported = exportWithCopies();
-
-        assertThat(Delta.rows(Delta.read(exported)))
-                .containsExactly(
-                        "{\"id\":1,\"kg\":500,\"fees\":[-1.5,2.5],\"rates\":[{\"key\":1,\"value\":{\"d\":-0.5}}]}");
-        assertThat(query(exported)).contains("Polars [1]");
-    }
-
     @Test
-    void everyReaderGetsTheRowsOfAFileWithAVectorFromItsCopy() throws Exception {
-        create(ID, KG);
-        add("a", "id, if(id IN (0, 8500, 8999), 500L, 1L) AS kg FROM range(0, 9000, 1, 1)", Map.of(), 0, 8999);
+    @KnownBug(value = "export-narrower-types", failsWith = "Polars failed")
+    void polarsReadsAWidenedDecimal() throws Exception {
+        addWidenedDecimal(8);
 
-        Path exported = exportWithCopies();
-
-        assertThat(Delta.read(exported).count()).isEqualTo(8998);
-        assertThat(Delta.countRowsWithKernel(exported)).isEqualTo(8998);
-        assertThat(query(exported))
-                .contains(
-                        "delta-rs [8500]",
-                        "Polars [8500]",
-                        "compacted " + IntStream.range(1, 8999).boxed().toList());
-    }
-
-    @Test
-    void deltasVacuumLeavesTheOriginalOfACopy() {
-        create(ID, KG);
-        add("a", FOUR_ROWS, Map.of(), 3);
-        File original =
-                workspace.tableFolder().resolve(workspace.files().firstKey()).toFile();
-        assertThat(original.setLastModified(1000)).isTrue();
-
-        Delta.sql(exportWithCopies(), "VACUUM $T");
-
-        assertThat(original).exists();
-    }
-
-    @Test
-    @KnownBug(value = "export-narrower-types", failsWith = "reads in a folder with a space")
-    void polarsReadsAFolderWithASpace(@TempDir Path elsewhere) throws Exception {
-        workspace.close();
-        workspace = new Workspace(elsewhere.resolve("my data"));
-        create(ID, KG);
-        add("a", FOUR_ROWS, Map.of());
-
-        assertThat(query(exportWithCopies()))
-                .as("reads in a folder with a space")
-                .contains("Polars [2, 3]");
+        assertThat(query(export())).contains("Polars [1]");
     }
 
     @Test
@@ -248,10 +178,6 @@ class ChangedTablesExportTest {
     }
 
     private Path export() {
-        return workspace.export(At.newest(), workspace.tableFolder(), false);
-    }
-
-    private Path exportWithCopies() {
         return workspace.export(At.newest(), workspace.tableFolder());
     }
 
@@ -273,7 +199,6 @@ class ChangedTablesExportTest {
         File written = workspace.tableFolder().resolve(folder).toFile();
         SparkSession spark = Delta.spark().newSession();
         spark.conf().set("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MILLIS");
-        spark.conf().set(LEGACY_FORMAT, options.getOrDefault(LEGACY_FORMAT, "false"));
         spark.sql("SELECT " + select).write().options(options).parquet(written.toString());
         File file = written.listFiles((parent, name) -> name.endsWith(".parquet"))[0];
         long rows = spark.sql("SELECT " + select).collectAsList().size();

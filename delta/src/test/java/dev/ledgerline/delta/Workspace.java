@@ -70,12 +70,7 @@ final class Workspace implements AutoCloseable {
     }
 
     Path export(At at, Path target) {
-        return export(at, target, true);
-    }
-
-    Path export(At at, Path target, boolean mayCopy) {
-        notices = DeltaExport.run(
-                        store, TABLE, at, Stores.open(target.toString()), mayCopy, test.resources(), count -> {})
+        notices = DeltaExport.run(store, TABLE, at, Stores.open(target.toString()), test.resources(), count -> {})
                 .notices();
         return target;
     }

@@ -86,7 +86,6 @@ class DeletionVectorsTest extends OnSpark {
         product.output(
                 "export",
                 "exported_marks",
-                "--no-copies",
                 "--store",
                 location.substring(0, location.lastIndexOf('/')),
                 "--to-delta",

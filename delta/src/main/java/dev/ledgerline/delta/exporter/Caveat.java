@@ -2,8 +2,6 @@ package dev.ledgerline.delta.exporter;
 
 /** What an export does about a reader that is not known to handle the table rightly. */
 enum Caveat {
-    COPIES_FILES("For delta-rs and Polars, the log lists copies of such files, in a folder exported-*. Delta's VACUUM"
-            + " leaves the originals to Ledgerline. To avoid that, pass --no-copies."),
     /** Nothing in a log can help, and the reader gets an error by itself. */
     POLARS_MAY_FAIL("Polars' own scanner may fail on it, so pass use_pyarrow=True there."),
     BARS_DELTA_RS_WRITES("The log therefore has the writer feature domainMetadata: delta-rs refuses to write it, and"
@@ -17,10 +15,6 @@ enum Caveat {
 
     Caveat(String consequence) {
         this.consequence = consequence;
-    }
-
-    String consequence() {
-        return consequence;
     }
 
     String notice(String cause, String remedy) {

@@ -24,7 +24,6 @@ final class Caveats {
     private final TableDefinition table;
     private final ChangedColumns changed;
     private final boolean cameWithMapping;
-    private final boolean hasRenamedFields;
     private final ReadableTypes types;
     private final String target;
     private final Map<Caveat, String> notices = new ConcurrentSkipListMap<>();
@@ -34,7 +33,6 @@ final class Caveats {
         this.target = target;
         changed = ChangedColumns.of(table);
         cameWithMapping = table.cameWithMapping();
-        hasRenamedFields = DeltaSchema.hasRenamedFields(table);
         types = new ReadableTypes(table);
         if ((tableFolder + "/").startsWith(target + "/")
                 && !SAME_AS_URL.matcher(target).matches()) {
@@ -67,15 +65,8 @@ final class Caveats {
                 "give those rows a partition value");
     }
 
-    /** Whether a {@linkplain PlainCopies copy} of the file would serve a reader that the file itself does not. */
-    boolean callsForCopy(StoredFooter footer, boolean hasVector) {
-        return footer.columns()
-                .filter(columns -> hasVector || (!hasRenamedFields && types.hasWidenedDecimal(columns)))
-                .isPresent();
-    }
-
     /** @param footer null if the file cannot be read */
-    void inspect(Store folder, String path, @Nullable StoredFooter footer, boolean hasVector, boolean isCopied) {
+    void inspect(Store folder, String path, @Nullable StoredFooter footer, boolean hasVector) {
         String location = folder.location() + "/" + path;
         String uri = LogPaths.uriOf(target, location);
         if (LogPaths.isRespelledByDeltaRs(uri)) {
@@ -84,12 +75,7 @@ final class Caveats {
                     location,
                     "has a space or a colon in its path, so delta-rs could not remove it");
         }
-        if (isCopied) {
-            notices.putIfAbsent(
-                    Caveat.COPIES_FILES,
-                    location + " has " + (hasVector ? "a deletion vector" : "a widened decimal") + ". "
-                            + Caveat.COPIES_FILES.consequence());
-        } else if (hasVector) {
+        if (hasVector) {
             addForFile(
                     Caveat.BARS_DELTA_RS_WRITES,
                     location,
@@ -108,7 +94,7 @@ final class Caveats {
                     "has a deletion vector, which delta-rs may apply to the wrong rows");
         }
         if (footer != null) {
-            footer.columns().ifPresent(columns -> inspectColumns(location, columns, isCopied));
+            footer.columns().ifPresent(columns -> inspectColumns(location, columns));
         } else if (!changed.dropped().isEmpty()) {
             addForFile(Caveat.MAPS_COLUMNS, location, "cannot be read, and may hold a dropped field");
         }
@@ -125,8 +111,8 @@ final class Caveats {
                         "rename '" + other.name() + "'"));
     }
 
-    private void inspectColumns(String location, StoredSchema file, boolean isCopied) {
-        types.unfitForSpark(file, isCopied).ifPresent(problem -> {
+    private void inspectColumns(String location, StoredSchema file) {
+        types.unfitForSpark(file).ifPresent(problem -> {
             throw LedgerlineException.badRequest("%s %s, so a filter in Delta on Spark may miss its rows. %s"
                     .formatted(location, problem, Hazards.REMEDY));
         });
@@ -134,8 +120,7 @@ final class Caveats {
                 .ifPresent(problem -> addForFile(
                         Caveat.BARS_DELTA_RS, location, problem + ", so a filter in delta-rs may miss its rows"));
         if (location.startsWith(target + "/")) {
-            types.unfitForPolars(file, isCopied)
-                    .ifPresent(problem -> addForFile(Caveat.POLARS_MAY_FAIL, location, problem));
+            types.unfitForPolars(file).ifPresent(problem -> addForFile(Caveat.POLARS_MAY_FAIL, location, problem));
         }
         if (holdsDropped(file.fields())) {
             addForFile(

@@ -7,7 +7,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.ValueCodec;
-import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.core.run.Kind;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StoredVectors;
@@ -73,10 +72,6 @@ final class CheckpointRows {
               }
             }""");
 
-    /** The year 2200. Delta's vacuum deletes a file that its log does not list, unless its removal is yet to expire. */
-    private static final long KEPT_UNTIL_MILLIS = 7_258_118_400_000L;
-
-    private final PlainCopies copies;
     private final DeltaStatistics statistics;
     private final List<Field> partitionColumns;
     private final List<ValueCodec> partitionCodecs;
@@ -88,8 +83,7 @@ final class CheckpointRows {
      * @param table with physical names
      * @param uris gives a file's URI from its path and whether it lies under the read-only root
      */
-    CheckpointRows(TableDefinition table, BiFunction<String, Boolean, String> uris, PlainCopies copies) {
-        this.copies = copies;
+    CheckpointRows(TableDefinition table, BiFunction<String, Boolean, String> uris) {
         this.statistics = new DeltaStatistics(table);
         this.partitionColumns = table.partitionColumns();
         this.partitionCodecs = partitionColumns.stream()
@@ -128,31 +122,25 @@ final class CheckpointRows {
     }
 
     /** Changes the batch's statistics. */
-    void write(RowBatch files, IntPredicate isLoose, IntPredicate isCopied, Consumer<Group> part) {
+    void write(RowBatch files, IntPredicate isLoose, Consumer<Group> part) {
         statistics.loosen(files, isLoose);
         for (int row = 0; row < files.rows(); row++) {
             Group action = new SimpleGroup(SCHEMA);
             boolean external = (files.flags().get(row) & RowBatch.EXTERNAL) != 0;
-            String path = files.paths().text(row);
-            DeletionVector vector = StoredVectors.in(files, row);
-            PlainCopies.Copy copy = isCopied.test(row) ? copies.write(path, DeletedRows.of(vector)) : null;
-            if (copy != null) {
-                part.accept(lastingRemovalOf(uris.apply(path, external)));
-            }
-            Group add = action.addGroup("add").append("path", uris.apply(copy == null ? path : copy.path(), external));
+            Group add = action.addGroup("add")
+                    .append("path", uris.apply(files.paths().text(row), external));
             addPartitionValues(files, row, add.addGroup("partitionValues"));
-            add.append("size", copy == null ? files.sizes().get(row) : copy.size())
+            add.append("size", files.sizes().get(row))
                     .append("modificationTime", files.modificationTimes().get(row))
                     .append("dataChange", false);
             stats.clear();
-            if (copy != null && vector != null) {
-                add.append("stats", "{\"numRecords\":" + copy.rows() + "}");
-            } else if (writer.stats(files, row, stats)) {
+            if (writer.stats(files, row, stats)) {
                 stats.truncate(stats.size() - 1);
                 stats.raw(",\"tightBounds\":false}");
                 add.append("stats", Binary.fromReusedByteArray(stats.array(), 0, stats.size()));
             }
-            if (copy == null && vector != null) {
+            DeletionVector vector = StoredVectors.in(files, row);
+            if (vector != null) {
                 add.addGroup("deletionVector")
                         .append("storageType", vector.storageType())
                         .append("pathOrInlineDv", vector.pathOrInlineDv())
@@ -161,15 +149,6 @@ final class CheckpointRows {
             }
             part.accept(action);
         }
-    }
-
-    private static Group lastingRemovalOf(String uri) {
-        Group action = new SimpleGroup(SCHEMA);
-        action.addGroup("remove")
-                .append("path", uri)
-                .append("deletionTimestamp", KEPT_UNTIL_MILLIS)
-                .append("dataChange", false);
-        return action;
     }
 
     /** Spelled from the typed values: Spark would read a timestamp without an offset in its own time zone. */

@@ -45,13 +45,8 @@ public final class DeltaExport {
     private final LongConsumer progress;
     private final Workers workers;
 
-    private final boolean mayCopy;
-
-    /** Only the check changes them. */
-    private final Map<RunId, Marks> marks = new HashMap<>();
-
-    /** The files of a run whose bounds are not known to be their values, and those that are to be copied. */
-    private record Marks(RoaringBitmap loose, RoaringBitmap copied) {}
+    /** For each run, the files whose bounds are not known to be their values. Only the check changes it. */
+    private final Map<RunId, RoaringBitmap> loose = new HashMap<>();
 
     /**
      * What was exported.
@@ -65,13 +60,10 @@ public final class DeltaExport {
 
     private interface BatchAction {
         /** @param rows those of the run that the files are */
-        void accept(RowBatch files, int[] rows, Marks marks);
+        void accept(RowBatch files, int[] rows, RoaringBitmap looseRows);
     }
 
-    private DeltaExport(
-            View view, String tableFolder, Store target, boolean mayCopy, Resources resources, LongConsumer progress) {
-        // From any other folder, delta-rs and Polars could not follow the paths.
-        this.mayCopy = mayCopy && target.location().equals(tableFolder);
+    private DeltaExport(View view, String tableFolder, Store target, Resources resources, LongConsumer progress) {
         this.view = view;
         this.tableFolder = tableFolder;
         this.target = target;
@@ -82,18 +74,11 @@ public final class DeltaExport {
 
     /** Exports one version, and tells {@code progress} each time how many more files are written. */
     public static Result run(
-            Store store,
-            String name,
-            At at,
-            Store target,
-            boolean mayCopy,
-            Resources resources,
-            LongConsumer progress) {
+            Store store, String name, At at, Store target, Resources resources, LongConsumer progress) {
         try (Ledger ledger = Ledger.embedded(store, resources)) {
             Table table = ledger.table(name);
             String folder = table.describe(At.newest()).location();
-            return table.reading(
-                    at, view -> new DeltaExport(view, folder, target, mayCopy, resources, progress).write());
+            return table.reading(at, view -> new DeltaExport(view, folder, target, resources, progress).write());
         }
     }
 
@@ -120,11 +105,7 @@ public final class DeltaExport {
         publish(
                 LogListing.prefixOf(view.version()) + ".json",
                 List.of(Map.of("commitInfo", info), header.get(0), header.get(1)));
-        long removes = marks.values().stream()
-                .mapToLong(run -> run.copied().getLongCardinality())
-                .sum();
-        Map<String, Object> last =
-                new HashMap<>(Map.of("version", view.version(), "size", files + removes + header.size()));
+        Map<String, Object> last = new HashMap<>(Map.of("version", view.version(), "size", files + header.size()));
         if (parts > 1) {
             last.put("parts", parts);
         }
@@ -137,33 +118,26 @@ public final class DeltaExport {
         Function<String, Store> imported =
                 path -> roots.computeIfAbsent(view.imported().rootOf(path), Stores::open);
         ReaderCheck check = new ReaderCheck(
-                view.definition(), Stores.open(tableFolder), imported, target.location(), mayCopy, resources.memory());
-        view.files()
-                .forEach(run -> marks.put(run.run().ref().id(), new Marks(new RoaringBitmap(), new RoaringBitmap())));
+                view.definition(), Stores.open(tableFolder), imported, target.location(), resources.memory());
+        view.files().forEach(run -> loose.put(run.run().ref().id(), new RoaringBitmap()));
         List<List<Slice>> parts = planParts(CHECKED_TOGETHER);
         workers.run(parts.size(), draw -> {
             for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
                 forEachBatch(
                         parts.get(next),
-                        (files, rows, ofRun) -> check.inspect(
-                                files, row -> mark(ofRun.loose(), rows[row]), row -> mark(ofRun.copied(), rows[row])));
+                        (files, rows, looseRows) -> check.inspect(files, row -> {
+                            synchronized (loose) {
+                                looseRows.add(rows[row]);
+                            }
+                        }));
             }
         });
         return check;
     }
 
-    private synchronized void mark(RoaringBitmap rows, int row) {
-        rows.add(row);
-    }
-
     /** Returns the number of parts. The first holds the header. */
     private int writeCheckpoint(DeltaSchema schema, List<Map<String, Object>> header) {
         List<List<Slice>> parts = planParts(PART_FILES);
-        PlainCopies copies = new PlainCopies(
-                view.definition(),
-                target,
-                "exported-" + Long.toHexString(resources.platform().randomLong()) + "/",
-                workers.bytesEach() / 4);
         workers.run(parts.size(), draw -> {
             for (int next = draw.getAsInt(); next >= 0; next = draw.getAsInt()) {
                 int number = next;
@@ -178,7 +152,7 @@ public final class DeltaExport {
                             if (number == 0) {
                                 header.forEach(action -> part.accept(CheckpointRows.of(action)));
                             }
-                            copy(schema, copies, parts.get(number), part);
+                            copy(schema, parts.get(number), part);
                         });
             }
         });
@@ -204,14 +178,10 @@ public final class DeltaExport {
         return parts;
     }
 
-    private void copy(DeltaSchema schema, PlainCopies copies, List<Slice> slices, Consumer<Group> part) {
-        CheckpointRows adds = new CheckpointRows(schema.withPhysicalNames(), this::uriOf, copies);
-        forEachBatch(slices, (batch, rows, ofRun) -> {
-            adds.write(
-                    batch,
-                    row -> ofRun.loose().contains(rows[row]),
-                    row -> ofRun.copied().contains(rows[row]),
-                    part);
+    private void copy(DeltaSchema schema, List<Slice> slices, Consumer<Group> part) {
+        CheckpointRows adds = new CheckpointRows(schema.withPhysicalNames(), this::uriOf);
+        forEachBatch(slices, (batch, rows, looseRows) -> {
+            adds.write(batch, row -> looseRows.contains(rows[row]), part);
             progress.accept(batch.rows());
         });
     }
@@ -219,10 +189,10 @@ public final class DeltaExport {
     private void forEachBatch(List<Slice> slices, BatchAction action) {
         LiveFiles live = new LiveFiles(view.definition(), workers.bytesEach());
         for (Slice slice : slices) {
-            Marks ofRun =
-                    Objects.requireNonNull(marks.get(slice.run().run().ref().id()));
+            RoaringBitmap looseRows =
+                    Objects.requireNonNull(loose.get(slice.run().run().ref().id()));
             live.forEachNumberedBatch(
-                    slice.run(), slice.from(), slice.to(), (files, rows) -> action.accept(files, rows, ofRun));
+                    slice.run(), slice.from(), slice.to(), (files, rows) -> action.accept(files, rows, looseRows));
         }
     }
 

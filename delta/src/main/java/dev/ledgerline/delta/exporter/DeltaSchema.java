@@ -31,16 +31,13 @@ final class DeltaSchema {
         hasVectors = files.hasVectors();
         barsDeltaRs = files.caveats().has(Caveat.BARS_DELTA_RS);
         barsDeltaRsWrites = files.caveats().has(Caveat.BARS_DELTA_RS_WRITES);
-        mapped = files.caveats().has(Caveat.MAPS_COLUMNS) || hasRenamedFields(table);
+        mapped = files.caveats().has(Caveat.MAPS_COLUMNS)
+                || Fields.all(table.schema()).stream()
+                        .anyMatch(field -> !field.physicalName().equals(field.name()));
         columns = table.nodes().stream()
                 .map(this::exported)
                 .map(column -> files.columnsWithNulls().contains(column.name()) ? allowingNulls(column) : column)
                 .toList();
-    }
-
-    static boolean hasRenamedFields(TableDefinition table) {
-        return Fields.all(table.schema()).stream()
-                .anyMatch(field -> !field.physicalName().equals(field.name()));
     }
 
     /** Spark makes up a value for a null where the schema allows none. */

@@ -42,12 +42,11 @@ final class ReadableTypes {
     }
 
     /** Spark cuts a filter's decimal to the file's integer. With one that the file's bytes cannot hold, it fails. */
-    Optional<String> unfitForSpark(StoredSchema file, boolean isCopied) {
+    Optional<String> unfitForSpark(StoredSchema file) {
         return firstOutside(
                 file,
                 filterable,
                 (leaf, wanted) -> !(wanted instanceof DataType.Decimal decimal)
-                        || (isCopied && isWidenedDecimal(leaf, wanted))
                         || leaf.form() == StoredScalar.Form.NULLS
                         || switch (leaf.element().getType()) {
                             case INT32 -> decimal.precision() <= INT32_DIGITS;
@@ -61,22 +60,12 @@ final class ReadableTypes {
         return firstOutside(file, filterable, (leaf, wanted) -> !leaf.isInMilliseconds());
     }
 
-    boolean hasWidenedDecimal(StoredSchema file) {
-        return firstOutside(file, columns, (leaf, wanted) -> !isWidenedDecimal(leaf, wanted))
-                .isPresent();
-    }
-
-    private static boolean isWidenedDecimal(StoredScalar leaf, DataType wanted) {
-        return leaf.type() instanceof DataType.Decimal && !leaf.type().equals(wanted);
-    }
-
-    Optional<String> unfitForPolars(StoredSchema file, boolean isCopied) {
+    Optional<String> unfitForPolars(StoredSchema file) {
         return firstOutside(
                 file,
                 columns,
                 (leaf, wanted) -> !leaf.isInMilliseconds()
                         && (leaf.type().equals(wanted)
-                                || (isCopied && isWidenedDecimal(leaf, wanted))
                                 || POLARS_CASTS
                                         .getOrDefault(leaf.type(), Set.of())
                                         .contains(wanted)));

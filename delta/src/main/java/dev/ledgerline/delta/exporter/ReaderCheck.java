@@ -51,7 +51,6 @@ final class ReaderCheck {
     private final Function<String, Store> importedFolder;
 
     private final String target;
-    private final boolean mayCopy;
     private final Hazards hazards;
     private final Int96Pages int96;
     private final Map<String, Leaf> answered;
@@ -66,9 +65,7 @@ final class ReaderCheck {
             Store ownFolder,
             Function<String, Store> importedFolder,
             String target,
-            boolean mayCopy,
             MemoryBudget memory) {
-        this.mayCopy = mayCopy;
         int96 = new Int96Pages(memory, Use.MAINTENANCE);
         answered = FooterBounds.answeredLeaves(table);
         this.table = table;
@@ -101,9 +98,8 @@ final class ReaderCheck {
      * Refuses a file whose values a reader may get wrong, and notes what the log can make up for.
      *
      * @param loose told of each row whose bounds are not known to be values of its file
-     * @param copied told of each row whose file is to be {@linkplain PlainCopies copied}
      */
-    void inspect(RowBatch files, IntConsumer loose, IntConsumer copied) {
+    void inspect(RowBatch files, IntConsumer loose) {
         Contradictions.removeFrom(files);
         for (int row = 0; row < files.rows(); row++) {
             FooterBounds bounds = new FooterBounds(answered, files, row);
@@ -124,19 +120,13 @@ final class ReaderCheck {
                     files,
                     row);
             boolean hasVector = RowBatch.hasVector((int) files.flags().get(row));
-            boolean isCopied = mayCopy
-                    && footer != null
-                    && (files.flags().get(row) & RowBatch.EXTERNAL) == 0
-                    && caveats.callsForCopy(footer, hasVector);
-            if (isCopied) {
-                copied.accept(row);
-            } else if (hasVector) {
+            if (hasVector) {
                 hasVectors = true;
             }
             if (hasVector || !bounds.areTight()) {
                 loose.accept(row);
             }
-            caveats.inspect(folderOf(files, row), files.paths().text(row), footer, hasVector, isCopied);
+            caveats.inspect(folderOf(files, row), files.paths().text(row), footer, hasVector);
             // Under column mapping no reader may take values from paths.
             if (!partitionColumns.isEmpty()
                     && !caveats.has(Caveat.MAPS_COLUMNS)

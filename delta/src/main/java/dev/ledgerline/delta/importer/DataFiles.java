@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
@@ -88,12 +90,18 @@ final class DataFiles {
         metadata.remove("writer.model.name");
         beforeCopy.accept(copyName);
         return ParquetOutput.write(
-                target,
-                copyName,
-                file.schema(),
-                metadata,
-                rowGroupBytes,
-                copy -> file.forEachRowExcept(deleted::contains, copy));
+                target, copyName, file.schema(), metadata, rowGroupBytes, copy -> copyRows(file, deleted, copy));
+    }
+
+    private static void copyRows(ParquetInput file, Roaring64NavigableMap deleted, Consumer<Group> copy) {
+        long[] position = {0};
+        for (int rowGroup = 0; rowGroup < file.rowGroupCount(); rowGroup++) {
+            file.read(rowGroup, file.schema(), new GroupRecordConverter(file.schema()), row -> {
+                if (!deleted.contains(position[0]++)) {
+                    copy.accept(row);
+                }
+            });
+        }
     }
 
     /** The rows of a copy, by its own footer. */

@@ -14,14 +14,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.EncodingStats;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
-import org.apache.parquet.example.data.Group;
-import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
@@ -60,18 +57,6 @@ public final class ParquetInput {
 
     public Map<String, String> metadata() {
         return footer.getFileMetaData().getKeyValueMetaData();
-    }
-
-    /** Hands over whole rows in order, but not those at the {@code deleted} positions. */
-    public void forEachRowExcept(LongPredicate deleted, Consumer<Group> reader) {
-        long[] position = {0};
-        for (int rowGroup = 0; rowGroup < rowGroupCount(); rowGroup++) {
-            read(rowGroup, schema(), new GroupRecordConverter(schema()), row -> {
-                if (!deleted.test(position[0]++)) {
-                    reader.accept(row);
-                }
-            });
-        }
     }
 
     public long rowCount() {
