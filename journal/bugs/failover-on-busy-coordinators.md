@@ -79,3 +79,34 @@ Five runs of 170 s at `aaa2dd29`, on 20 cores, had longest waits of 2.2 to 2.6 s
 
 **With [heirs](../failover-at-peak.md)** One such run on fourteen cores of a machine with a load average of over 100 had 26 waits over 3 s, of 902. The longest, 11.5 s, began while a terminated coordinator restarted; a pause cost 1.2 s and a kill 2.5 s.
 It was not traced. All three coordinators also peaked at 249 to 251 MiB, where the check allows 248.
+
+## With format 4
+
+Five more causes were removed: [queues to open a table](restarted-coordinator-answered-in-turn.md), [needless takeovers](cut-off-coordinator-took-the-table-back.md), [a short tail](busy-table-waited-for-room-of-idle-ones.md),
+[asking empty disks](commits-waited-for-empty-disks.md) and [repeated checks](repeated-checks-fed-an-overload.md), where runs with a hundred tables are listed too. **The check still fails, and its totals show no clear gain.**
+
+These are all the runs, on MinIO with partitions. Each kept its own ten cores busy, on a machine with a load average of 75 to 155. Sampled runs had 70 or 90 s of faults, and passed the limit on memory; the others had 170 s. None broke any other promise.
+
+| Code | Seed | Waits over 3 s | Longest | Peak MiB |
+| --- | --- | --- | --- | --- |
+| `c77a355e` | 91002 | 18 of 1,990 | 10.7 s | 240 |
+| the same, with a profiler | 91002 | 7 of 1,340 | 5.6 s | 267 |
+| the same, with sampled stacks | 91002 | 7 of 2,180 | 5.3 s | 294 |
+| sampled, with a young generation of 24 MiB in place of 13 | 91002 | 33 of 420 | 13.3 s | 281 |
+| sampled, with the fixes' first form | 91002 | 8 of 1,614 | 7.1 s | 299 |
+| with the fixes | 91002 | 16 of 2,340 | 9.8 s | 240 |
+| the same | 70107 | 18 of 2,296 | 8.7 s | 241 |
+| the same | 91077 | 9 of 2,550 | 13.4 s | 242 |
+| and 8 MiB less cache, which was not kept | 70107 | 15 of 2,086 | 9.5 s | 241 |
+| with the fixes, at 1 GiB | 91002 | 5 of 3,318 | 16.4 s | 989 |
+
+About ten episodes were traced. After a single fault, the next term mostly began within 0.7 to 1.5 s. What remains comes afterwards:
+
+- In every full run, the longest wait followed the kill of all coordinators with their disks. Three cold processes then meet each waiting request several times. More memory does not help.
+- At 256 MiB, a successor's backlog leaves 60 to 69 MiB live, where the old generation has 68. The collector then takes half of the time or more.
+  Full collections now leave no garbage behind, where they could leave 5%. That was not timed alone. At 1 GiB, the other faults cost at most 3.2 s.
+- The sequencer's serial step was at work in about half of the samples, with no single costly part.
+
+Serving the newest requests first during a backlog was not tried. It would shorten the probes' waits at the other clients' expense.
+
+The independent script for [a fault during a takeover](fault-during-takeover.md) took 3.2 s on overloaded cores. On the ten others it took 2.2 and 2.5 s, against 2.5 s twice before the fixes.
