@@ -112,20 +112,9 @@ None of these has a test. They come on top of the known issues that have no link
 | --- | --- | --- |
 | Log | Correcting a slow store clock may age Iceberg writers' uncommitted files for vacuum. A long-paused follower's first commit gets `busy` | Read |
 | Log | A starting coordinator exited with 5 on a bare 404 from versioned MinIO. An unknown position gave `outcome_unknown` while the sequencer was dead | Seen once |
-| Log | On a read-only directory, the repeat of a landed key gets `busy` | Seen |
-| Commits | An unnamed token's epoch skips a named token's batch | Seen |
-| Commits | Keys that are kept for good grow without bound, and a damaged run of them could block merges. 10,000 apps never give way. A merge that ends while the list is sent is shown as open | Read |
-| Commits | A commit by a key set that is sent back too often joins in the serial step. `readVersion` holds bitmaps of the whole table | Read |
-| Rows | `optimize` fails with `version_expired` if it outlasts the retention. A row of totals is appended as data. A one-column file with a blank second line can lose its header | Seen |
-| Rows | Beside a local file, an unused `WITH` query on a missing file is refused | Seen |
-| Rows | `--register` does not sync the files. Lengths in page headers are believed. A killed import's copies have no note | Read |
+| Commits | Keys that are kept for good grow without bound | Read |
+| Commits | A fresh position got `stale` just after a recovery | Seen once |
 | Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
-| Python | In a versioned bucket, each append may leave versions of its note | Read |
-| Spark | A job that exports a table and reloads it from an unrelated one gets `conflict` after another's write. `preserveCharVarcharTypeInfo` makes `CREATE TABLE` refuse `VARCHAR` | Seen |
-| Spark | A `MERGE` of over an hour outlives its key set | Read |
-| Trino | Renaming a table fails an open transaction | Seen |
-| Iceberg | `tableExists` is true for a renamed table's old name | Seen |
-| Iceberg | `recover --replace` after a rename may make Kafka Connect drop a batch | Read |
 | Delta | Kernel reads an exported partition of 1582-10-10 as 10-20, and prunes a file for `= -0.0`. A followed compaction can bring in a column of nulls that `verify --data` later objects to | Seen |
 
 ## Fixed with format 4

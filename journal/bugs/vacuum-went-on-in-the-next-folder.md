@@ -21,6 +21,6 @@ a table that was dropped, removed, created again and loaded with the same file n
 
 **It came back.** That fix also removed the aimed deletes. But a store that is emptied, catalog and all, gives the first folder out again, and the test
 had been changed to keep the catalog. Deletes [name their objects](../late-deletes-and-clocks.md#a-store-that-is-emptied) again, now also in a bucket without versioning.
-MinIO without versioning is still open to a delete that is held up after its check: `MinioLockTest.andIfItIsHeldUpAfterItsCheck` is expected to fail. Unique folders would end that, and were [weighed again](../backup.md#the-names-own-folder).
+MinIO without versioning is still open to a delete that is held up after its check: `MinioLockTest.andIfItIsHeldUpAfterItsCheck` is expected to fail. Only unique folders would end that, since MinIO ignores a delete's conditions and an emptied store holds nothing to tell by. They would break the promise that a name's first table lies in `STORE/NAME`, and [each writer that relies on it](../backup.md#the-names-own-folder).
 
 **Test.** `HeldUpVacuum` on a directory, S3Proxy and MinIO, and at every step of a vacuum, `VacuumOfAReplacedFolderTest`.
