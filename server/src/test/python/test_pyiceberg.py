@@ -397,6 +397,31 @@ class NullListsTest(unittest.TestCase):
             self.assertEqual(table.load().scan().to_arrow().to_pylist(), empty.to_pylist() * 2)
 
 
+class AppendedTextTest(unittest.TestCase):
+    def append(self, length: int, **options: Any) -> Table:
+        """Text at the end of a list, cut after so many bytes. With options for pyarrow, it comes by add_files."""
+        table = Fixture({"ports": {"type": "array", "elementType": "string", "containsNull": True}}, [])
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+        ports = pa.array(["Köln".encode(), None, b"", "Köln".encode(), "Köln".encode()[:length]]).view(pa.string())
+        rows = pa.table({"ports": pa.ListArray.from_arrays([0, 2, 2, 5], ports)})
+        if options:
+            pq.write_table(rows, table.folder / "a.parquet", use_dictionary=False, **options)
+            table.load().add_files([str(table.folder / "a.parquet")], check_duplicate_files=False)
+        else:
+            table.load().append(rows)
+        return table.load()
+
+    def test_text_that_is_not_utf8_is_refused_in_every_encoding(self) -> None:
+        forms = itertools.product(("PLAIN", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"), ("1.0", "2.0"))
+        for options in [{}, *({"column_encoding": name, "data_page_version": page} for name, page in forms)]:
+            self.assertRaisesRegex(BadRequestError, "not UTF-8 in the column 'ports'", self.append, 2, **options)
+            self.assertEqual(self.append(3, **options).scan().count(), 3)
+
+    @known_bug("iceberg-appended-text-that-is-not-utf8", AssertionError, "BadRequestError not raised")
+    def test_and_in_every_compression(self) -> None:
+        self.assertRaisesRegex(BadRequestError, "not UTF-8", self.append, 2, compression="brotli")
+
+
 class PyIcebergTest(unittest.TestCase):
     def test_files_without_a_committed_count_are_counted(self) -> None:
         table = Fixture({"id": "long"}, [])

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
 
@@ -68,7 +69,7 @@ final class ChunkKeys {
             return;
         }
 
-        int count = presentIn(page);
+        int count = PageValues.presentIn(page, chunk);
         if (count == 0) {
             return;
         }
@@ -80,18 +81,6 @@ final class ChunkKeys {
         for (int i = 0; i < count; i++) {
             hashes.accept(next.getAsLong());
         }
-    }
-
-    private int presentIn(Page page) {
-        if (chunk.levels() == 0) {
-            return page.count();
-        }
-        Runs levels = new Runs(page.definitions(), Integer.SIZE - Integer.numberOfLeadingZeros(chunk.definedLevel()));
-        int present = 0;
-        for (int i = 0; i < page.count(); i++) {
-            present += levels.getAsLong() == chunk.definedLevel() ? 1 : 0;
-        }
-        return present;
     }
 
     private void addEntries(Runs entries, int count) {
@@ -113,26 +102,11 @@ final class ChunkKeys {
         } else if (encoding == Encoding.DELTA_BINARY_PACKED && isNumber) {
             Deltas numbers = new Deltas(values);
             return () -> ofNumber(numbers.getAsLong());
-        } else if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY && !isNumber) {
-            Deltas lengths = Deltas.split(values, count);
-            return () -> KeyHash.of(take(values, (int) lengths.getAsLong()));
-        } else if (encoding == Encoding.DELTA_BYTE_ARRAY && !isNumber) {
-            return withSharedStarts(values, count);
+        } else if (!isNumber) {
+            Supplier<byte[]> arrays = PageValues.byteArrays(encoding, values, count);
+            return () -> KeyHash.of(arrays.get());
         }
-        throw new IllegalArgumentException("its encoding, " + encoding + ", is not supported");
-    }
-
-    private static LongSupplier withSharedStarts(ByteBuffer values, int count) {
-        Deltas starts = Deltas.split(values, count);
-        Deltas rests = Deltas.split(values, count);
-        byte[][] last = {{}};
-        return () -> {
-            int start = Objects.checkIndex((int) starts.getAsLong(), last[0].length + 1);
-            ByteBuffer rest = Pages.take(values, (int) rests.getAsLong());
-            last[0] = Arrays.copyOf(last[0], start + rest.remaining());
-            rest.get(last[0], start, rest.remaining());
-            return KeyHash.of(last[0]);
-        };
+        throw PageValues.unsupported(encoding);
     }
 
     private static ByteBuffer joinStreams(ByteBuffer streams, int count) {
@@ -151,7 +125,7 @@ final class ChunkKeys {
         int length = type == Type.BYTE_ARRAY
                 ? values.getInt()
                 : chunk.leaf().element().getType_length();
-        return KeyHash.of(take(values, length));
+        return KeyHash.of(PageValues.take(values, length));
     }
 
     private long ofNumber(long bits) {
@@ -160,11 +134,5 @@ final class ChunkKeys {
             throw new IllegalArgumentException("it holds " + Long.toUnsignedString(number) + ", which no long can");
         }
         return KeyHash.of(number);
-    }
-
-    private static byte[] take(ByteBuffer values, int length) {
-        byte[] value = new byte[Objects.checkIndex(length, values.remaining() + 1)];
-        values.get(value);
-        return value;
     }
 }

@@ -21,6 +21,7 @@ public final class Conformance {
     private final ColumnLookup columns;
     private final Hazards hazards;
     private final FooterStatistics statistics;
+    private final StoredText text = new StoredText();
     private volatile @Nullable Verdict last;
 
     /** @param isComplete whether such a file has field ids and all partition columns */
@@ -34,7 +35,7 @@ public final class Conformance {
     }
 
     /**
-     * Reads the file's footer, and returns its statistics.
+     * Reads the file's footer and its text, and returns its statistics.
      *
      * @param lacksNaN whether the writer has counted no NaN in a leaf, which few footers tell
      * @throws LedgerlineException {@code bad_request} if the file does not fit the table, or is not as stated
@@ -43,7 +44,11 @@ public final class Conformance {
             Pages file, long size, Map<String, @Nullable String> partitionValues, Predicate<Leaf> lacksNaN) {
         StoredPartitions partitions = new StoredPartitions(table, vectorsOf(partitionValues)::get, 0, file);
         FooterStatistics.Gathering gathered = statistics.gather(lacksNaN);
-        StoredFooter footer = StoredFooter.ofSize(file.store(), file.name(), size, partitions.andThen(gathered));
+        StoredFooter footer = StoredFooter.ofSize(
+                file.store(),
+                file.name(),
+                size,
+                partitions.andThen(gathered).andThen(chunk -> requireUtf8(file, chunk)));
         if (footer == null || footer.columns().isEmpty()) {
             throw refusal(file, "is missing, or is no Parquet file of " + size + " bytes");
         }
@@ -91,6 +96,12 @@ public final class Conformance {
                 root.hasIds() && gaps.absent().isEmpty() && gaps.narrowIds().isEmpty());
         last = verdict;
         return verdict;
+    }
+
+    private void requireUtf8(Pages file, StoredChunk chunk) {
+        if (text.isMalformedIn(file, chunk)) {
+            throw refusal(file, "holds text that is not UTF-8 in the column '" + chunk.column() + "'");
+        }
     }
 
     private void requireValues(

@@ -41,7 +41,7 @@ public final class ByteSearch {
         return at;
     }
 
-    static boolean isUtf8(byte[] text, int start, int end) {
+    public static boolean isUtf8(byte[] text, int start, int end) {
         int first = firstNonAscii(text, start, end);
         try {
             if (first < end) {
