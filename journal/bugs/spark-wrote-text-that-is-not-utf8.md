@@ -8,7 +8,7 @@ Fixed. Breaks W17, W10 and W15.
 
 **Cause.** Spark's strings may hold any bytes, and the connector checked only partition values.
 
-**Fix.** `TextCheck` refuses such a value at any depth, and names its column.
+**Fix.** `ValueCheck` refuses such a value at any depth, and names its column.
 
 **Test.** `ExactValuesTest.textThatIsNotUtf8IsNotWritten`.
 

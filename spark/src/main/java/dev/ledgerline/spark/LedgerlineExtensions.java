@@ -29,6 +29,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
     private static synchronized void extend(SparkSessionExtensions extensions) {
         if (EXTENDED.add(extensions)) {
             extensions.injectHintResolutionRule(StatedOptions::new);
+            extensions.injectHintResolutionRule(session -> new Variables.InValues());
             extensions.injectOptimizerRule(session -> new TargetCopies());
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
             extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());
@@ -61,7 +62,8 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
             FieldUtils.writeField(
                     analyzer,
                     "hintResolutionRules",
-                    analyzer.hintResolutionRules().concat(Trees.seq(List.of(new StatedOptions(session)))),
+                    analyzer.hintResolutionRules()
+                            .concat(Trees.seq(List.of(new StatedOptions(session), new Variables.InValues()))),
                     true);
             FieldUtils.writeField(state, "sqlParser", new EmptyNamespaceParser(state.sqlParser()), true);
             FieldUtils.writeField(

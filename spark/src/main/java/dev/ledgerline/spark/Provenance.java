@@ -30,6 +30,7 @@ import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
@@ -148,7 +149,7 @@ final class Provenance extends SparkListener {
                                 .anyMatch(Provenance::isFromProgram))) {
             catchUp(spark);
         }
-        return known.sourcesOf(query.normalized());
+        return known.sourcesOf(query, query.normalized());
     }
 
     /** The VALUES of a statement have a line in its text. */
@@ -183,6 +184,13 @@ final class Provenance extends SparkListener {
         }
         throw new LedgerlineException(
                 ErrorCode.BUSY, "Spark did not tell which version these rows were made from. Nothing was committed.");
+    }
+
+    /** Those of a part of the statement, and the variables that any part reads. */
+    private Set<Source> sourcesOf(QueryExecution statement, LogicalPlan part) {
+        Set<Source> sources = sourcesOf(part);
+        sources.addAll(Variables.readBy(statement));
+        return sources;
     }
 
     private Set<Source> sourcesOf(LogicalPlan query) {
@@ -321,12 +329,16 @@ final class Provenance extends SparkListener {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
-                note(end.qe().executedPlan().execute().id(), sourcesOf(end.qe().normalized()));
+                note(
+                        end.qe().executedPlan().execute().id(),
+                        sourcesOf(end.qe(), end.qe().normalized()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
             if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
                 for (LogicalPlan step : Trees.nodes(end.qe().normalized(), LogicalPlan.class)) {
                     Places.writtenBy(step).ifPresent(destination -> noteCopies(end, step, destination));
+                    Variables.setBy(end.qe(), step)
+                            .forEach(variable -> noteCopies(end, step, new Places.Destination(variable, true)));
                     Places.emptiedBy(step).ifPresent(place -> memories.values()
                             .forEach(memory -> memory.copies().emptied(place)));
                 }
@@ -334,9 +346,9 @@ final class Provenance extends SparkListener {
             if (end.executionFailure().isEmpty() && end.qe() instanceof IncrementalExecution batch) {
                 noteStreamed(batch, beganMillis(end));
             }
-            if (end.executionFailure().isEmpty() && mayHandOverRows(end)) {
+            if (end.executionFailure().isEmpty() && !(end.qe() instanceof IncrementalExecution)) {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
-                for (Source source : sourcesOf(end.qe().normalized())) {
+                for (Source source : handedOver(end)) {
                     if (source instanceof TableRef table) {
                         memoryOf(table).add(Scans.look(end.qe(), table, isCollected), beganMillis(end));
                     }
@@ -350,7 +362,7 @@ final class Provenance extends SparkListener {
     }
 
     private void noteCopies(SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
-        Set<Source> sources = sourcesOf(write);
+        Set<Source> sources = sourcesOf(end.qe(), write);
         List<Source.Stored> from = Source.Stored.among(sources);
         boolean isOfPlacesAlone =
                 destination.isReplaced() && sources.stream().noneMatch(Source.Untraced.class::isInstance);
@@ -388,9 +400,16 @@ final class Provenance extends SparkListener {
         }
     }
 
+    /** What the program may have got rows of. An observation gives it some whatever the action is. */
+    private List<Source> handedOver(SparkListenerSQLExecutionEnd end) {
+        LogicalPlan plan = end.qe().normalized();
+        List<? extends LogicalPlan> parts =
+                mayHandOverRows(end) ? List.of(plan) : Trees.nodes(plan, CollectMetrics.class);
+        return parts.stream().flatMap(part -> sourcesOf(part).stream()).toList();
+    }
+
     private static boolean mayHandOverRows(SparkListenerSQLExecutionEnd end) {
         return !end.executionName().exists(KEEP_ROWS::contains)
-                && !(end.qe() instanceof IncrementalExecution)
                 && !end.qe().analyzed().exists(Command.class::isInstance)
                 && !Scans.onlyPrints(end.qe());
     }

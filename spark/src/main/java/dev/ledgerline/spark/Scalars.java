@@ -13,6 +13,9 @@ final class Scalars {
     interface Visitor {
         /** The holder is a row or an array. */
         void visit(SpecializedGetters holder, int place, DataType type);
+
+        /** Those of one map, which are also visited one by one. */
+        default void visitKeys(ArrayData keys, DataType type) {}
     }
 
     private Scalars() {}
@@ -25,6 +28,7 @@ final class Scalars {
         } else if (type instanceof ArrayType array) {
             visitElements(holder.getArray(place), array.elementType(), visitor);
         } else if (type instanceof MapType map) {
+            visitor.visitKeys(holder.getMap(place).keyArray(), map.keyType());
             visitElements(holder.getMap(place).keyArray(), map.keyType(), visitor);
             visitElements(holder.getMap(place).valueArray(), map.valueType(), visitor);
         } else {

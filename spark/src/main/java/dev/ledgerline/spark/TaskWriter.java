@@ -50,7 +50,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final ColumnLookup columns;
     private final FooterStatistics footers;
     private final Conformance conformance;
-    private final List<TextCheck> texts;
+    private final List<ValueCheck> checks;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
     /** Null if the table has no CHAR column. */
@@ -80,7 +80,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         this.columns = new ColumnLookup(table);
         this.footers = FooterStatistics.ofSparksFiles(table);
         this.conformance = new Conformance(table);
-        this.texts = TextCheck.of(schema);
+        this.checks = ValueCheck.of(schema);
         this.store = new TableStore(settings.table());
         this.partitionSchema = settings.layout().partitionSchema();
         List<Expression> keys = Stream.of(partitionSchema.fields())
@@ -108,8 +108,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
             finishFile();
             out = startFile(key);
         }
-        for (TextCheck text : texts) {
-            text.require(row);
+        for (ValueCheck check : checks) {
+            check.require(row);
         }
         withoutHidden.project(row);
         out.write(row.numFields() > withoutHidden.numFields() ? withoutHidden : row);

@@ -53,6 +53,27 @@ class CopiesTest extends OnSpark {
         assertThat(spark.table(table).count()).isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT explode(kept_ids), 'a'", "VALUES (kept_ids[0], 'a')", "SELECT TOP_ID, 'a'"})
+    void aVariableIsACopyUntilItIsSetAnew(String rows) throws Exception {
+        String[] read = {
+            "SET VAR kept_ids = (SELECT collect_list(id) FROM " + table + ")", "SET VAR top_id = array_max(kept_ids)"
+        };
+        String overwrite = "INSERT OVERWRITE " + table + " " + rows;
+        sql("DECLARE OR REPLACE kept_ids ARRAY<INT>", "DECLARE OR REPLACE top_id INT");
+        sql(read);
+        spark.newSession().sql("DECLARE kept_ids INT"); // Another variable of the same name.
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> sql(overwrite));
+        sql(read);
+        sql(overwrite);
+
+        appendOutside(table, 5, "d");
+        sql("SET VAR kept_ids = array(9)", "DECLARE OR REPLACE top_id INT DEFAULT 9", overwrite);
+        assertThat(ReadsOfTheTargetTest.ids(table)).containsExactly(9);
+    }
+
     @Test
     void aCopyIsFollowedThroughOtherTables() throws Exception {
         sql("CREATE TABLE " + table + "_b AS SELECT DISTINCT * FROM " + copyTo("a"));

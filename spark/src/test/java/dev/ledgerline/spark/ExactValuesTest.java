@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
@@ -379,6 +380,42 @@ class ExactValuesTest extends OnSpark {
             assertThatThrownBy(() -> sql("CREATE TABLE ledger.latin AS SELECT " + value + " town"))
                     .hasStackTraceContaining("'town' holds text that is not UTF-8");
         }
+    }
+
+    @Test
+    void aMapWithAKeyTwiceIsNotWritten() {
+        String twice = "from_json('{\"a\":1,\"b\":2,\"a\":3}', 'map<string,int>')";
+        for (String value : List.of(twice, "struct(map(1, array(CAST(map(1.1, 1, 1.2, 2) AS MAP<INT, INT>))))")) {
+            assertThatThrownBy(() -> sql("CREATE TABLE ledger.twice AS SELECT " + value + " tags"))
+                    .hasStackTraceContaining("'tags' has the same key twice");
+        }
+        with(
+                Map.of("spark.sql.mapKeyDedupPolicy", "LAST_WIN"),
+                () -> sql(
+                        "CREATE TABLE ledger.twice AS SELECT map_from_entries(map_entries(" + twice + ")) tags,"
+                                + " map(X'01', 1, X'02', 2) b, map(struct(1), 1, struct(2), 2) s, map(array(1), 1, array(2), 2) a"));
+        assertThat(number("SELECT tags.a FROM ledger.twice")).isEqualTo(3);
+    }
+
+    @Test
+    @KnownBug(value = "map-with-a-key-twice", failsWith = "the failure of a query with a limit")
+    void suchAMapOfAnotherWriterFailsNoQuery() throws IOException {
+        sql("CREATE TABLE ledger.doubled_keys (tags MAP<INT, INT>)");
+        for (int file = 0; file < 10; file++) {
+            commit(
+                    "doubled_keys",
+                    "optional group tags (MAP) { repeated group key_value { required int32 key; optional int32 value; } }",
+                    Map.of(),
+                    row -> {
+                        var tags = row.addGroup("tags");
+                        tags.addGroup(0).append("key", 1);
+                        tags.addGroup(0).append("key", 1);
+                    });
+        }
+
+        assertThat(catchThrowable(() -> product.output("query", "FROM doubled_keys LIMIT 20")))
+                .as("the failure of a query with a limit")
+                .isNull();
     }
 
     @Test

@@ -6,15 +6,18 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.assertConflict;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.mergeOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
+import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -31,6 +34,8 @@ class UntracedRowsTest extends OnSpark {
         LIST,
         PARALLELIZED,
         CHECKPOINTED_LIST,
+        OBSERVED_IN_A_COUNT,
+        OBSERVED_IN_A_WRITE,
         BROADCAST;
 
         Dataset<Row> of(Dataset<Row> rows) {
@@ -42,10 +47,21 @@ class UntracedRowsTest extends OnSpark {
                                     .parallelize(rows.collectAsList()),
                             rows.schema());
                 case CHECKPOINTED_LIST -> LIST.of(rows).localCheckpoint();
+                case OBSERVED_IN_A_COUNT -> observed(rows, Dataset::count);
+                case OBSERVED_IN_A_WRITE ->
+                    observed(
+                            rows,
+                            all -> all.write().format("noop").mode("append").save());
                 case BROADCAST ->
                     Detour.RDD_WITHOUT_A_QUERY.of(
                             spark.range(10).selectExpr("CAST(id AS INT) id").join(rows.hint("broadcast"), "id"));
             };
+        }
+
+        private static Dataset<Row> observed(Dataset<Row> rows, Consumer<Dataset<Row>> action) {
+            Observation seen = new Observation();
+            action.accept(rows.observe(seen, expr("collect_list(struct(id, part)) kept")));
+            return spark.createDataFrame(seen.getRow().<Row>getList(0), rows.schema());
         }
     }
 
