@@ -231,13 +231,18 @@ final class Attempts {
         return cause instanceof NoHttpResponseException || (cause != null && cause.getClass() == SocketException.class);
     }
 
-    /** 409 is S3's answer to conditional writes that overlap in time, and decides nothing. Nor does a body damaged on its way. */
+    /**
+     * 409 is S3's answer to conditional writes that overlap in time, and decides nothing. Nor does a body damaged on its
+     * way, or a refusal that was cut off before its code.
+     */
     static boolean mayPass(RuntimeException failure) {
         if (failure instanceof S3Exception refusal) {
             int status = refusal.statusCode();
             return (status >= 500 && status != 501 && status != 507)
                     || status == 408
                     || status == 409
+                    || ((status == 400 || status == 404)
+                            && Refusals.codeOf(refusal).isEmpty())
                     || isThrottling(refusal)
                     || refusal.isClockSkewException()
                     || Bucket.hasCode(refusal, "RequestTimeout")

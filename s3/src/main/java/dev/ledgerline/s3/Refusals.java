@@ -44,10 +44,15 @@ final class Refusals {
                 : null;
     }
 
-    private static @Nullable Remedy remedyFor(String action, S3Exception refusal) {
-        String code = refusal.awsErrorDetails() == null
+    /** Empty if the answer has none. */
+    static String codeOf(S3Exception refusal) {
+        return refusal.awsErrorDetails() == null
                 ? ""
                 : Objects.requireNonNullElse(refusal.awsErrorDetails().errorCode(), "");
+    }
+
+    private static @Nullable Remedy remedyFor(String action, S3Exception refusal) {
+        String code = codeOf(refusal);
         return switch (code) {
             case "InvalidAccessKeyId",
                     "SignatureDoesNotMatch",

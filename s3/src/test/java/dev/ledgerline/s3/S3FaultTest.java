@@ -301,6 +301,18 @@ class S3FaultTest {
     }
 
     @Test
+    void aRefusalWhoseBodyWasCutOffIsAskedAgain() {
+        bucket.direct.create("a", text("x"));
+
+        relay.script(answer(404, "<Error><Co"));
+        assertThat(store.read("absent")).isNull();
+        relay.script(answer(404, ""), answer(404, ""));
+        assertThat(store.size("absent")).isNegative();
+        relay.script(answer(400, ""));
+        assertThat(store.list("", "", 10)).containsExactly("a");
+    }
+
+    @Test
     void aStray404ToAHeadIsNoAbsentObject() {
         bucket.direct.create("a", text("x"));
         relay.script(answer(404, ""));
