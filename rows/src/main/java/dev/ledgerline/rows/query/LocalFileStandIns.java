@@ -54,8 +54,7 @@ final class LocalFileStandIns {
         if (type.equals("TABLE_FUNCTION")) {
             replaceIfFile(node, node.at("/function/function_name").asText());
         } else if (type.equals("BASE_TABLE") && !queryNames.contains(name)) {
-            // DuckDB takes the first word of the file's name.
-            replaceIfFile(node, name.replaceFirst("(?s)(.*/)?\\.*([^.]*).*", "$2"));
+            replaceIfFile(node, usualAlias(name));
         } else if (node.at("/literal/kind").asText().equals("INTEGER")
                 && node.at("/literal/text").asText().length() > Numeral.MOST_DIGITS) {
             // Nor can DuckDB write down so long a number.
@@ -63,6 +62,11 @@ final class LocalFileStandIns {
         } else {
             node.forEach(this::replaceFiles);
         }
+    }
+
+    /** DuckDB takes the first word of the file's name. */
+    static String usualAlias(String file) {
+        return file.replaceFirst("(?s)(.*/)?\\.*([^.]*).*", "$2");
     }
 
     private void replaceIfFile(JsonNode node, String usualAlias) {

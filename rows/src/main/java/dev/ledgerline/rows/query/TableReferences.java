@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that a query names. Each becomes a view of the same name, so DuckDB's own scoping decides what a name
- * means. Only a table with an {@code AT} clause, or with unquoted dots in its name, gets another name, and only then is the SQL rewritten.
+ * means. Only a table with an {@code AT} clause, or with unquoted dots in its name, gets another name, and only for that or for {@link LocalParquet} is the SQL rewritten.
  *
  * @param views by name
  */
@@ -38,7 +38,12 @@ record TableReferences(String sql, Map<String, Reference> views) {
         Map<String, List<String>> similar = new HashMap<>();
         Function<String, List<String>> tables = name -> similar.computeIfAbsent(name, client::tablesNamed);
         boolean rewritten = false;
+        Syntax syntax = new Syntax(engine);
         for (ObjectNode node : references) {
+            if (node.has("function")) {
+                rewritten |= LocalParquet.amendCall(syntax, node);
+                continue;
+            }
             String name = node.path("table_name").asText();
             List<String> path = new ArrayList<>();
             node.at("/qualified_name/path").forEach(part -> path.add(part.asText()));
@@ -46,7 +51,9 @@ record TableReferences(String sql, Map<String, Reference> views) {
             String dotted = path.size() > 1 ? find(joined, tables) : null;
             String table = dotted != null || !isOwn(path) ? dotted : find(name, tables);
             if (table == null) {
-                requireOtherMeaning(path.size() > 1 ? joined : name, node, localNames, client);
+                String whole = path.size() > 1 ? joined : name;
+                requireOtherMeaning(whole, node, localNames, client);
+                rewritten |= !localNames.contains(whole) && LocalParquet.amendName(syntax, node, whole);
             } else if (dotted != null || node.hasNonNull("at_clause")) {
                 String view = engine.newName();
                 views.put(
@@ -72,7 +79,7 @@ record TableReferences(String sql, Map<String, Reference> views) {
     }
 
     private static void collect(JsonNode node, List<ObjectNode> references, Set<String> localNames) {
-        if (node instanceof ObjectNode object && node.path("type").asText().equals("BASE_TABLE")) {
+        if (node instanceof ObjectNode object && node.path("type").asText().matches("BASE_TABLE|TABLE_FUNCTION")) {
             references.add(object);
         }
         node.path("cte_map")

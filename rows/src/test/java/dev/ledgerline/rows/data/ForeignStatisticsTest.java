@@ -76,6 +76,24 @@ class ForeignStatisticsTest {
     }
 
     @Test
+    void norDoesThatOfALocalFileWhichAQueryNames() throws IOException {
+        register("double", column(Type.DOUBLE), bounds(real(5), real(5)), real(5), real(Double.NaN));
+
+        for (String query : List.of(
+                "SELECT a.v FROM '%s/a.parquet' WHERE v > 1000",
+                "SELECT max(v) FROM '%s/*.parquet'",
+                "SELECT b.w FROM t JOIN '%s/a.parquet' b(w) ON v = w WHERE w <> 5",
+                "SELECT v FROM read_parquet(['%s/a.parquet'], union_by_name = true) WHERE v > 1000",
+                "SELECT (SELECT max(v) FROM PARQUET_SCAN('%s/a.parquet'))",
+                "SELECT v FROM '%s/a.parquet' WHERE v > 1000 AND filename <> ''",
+                "SELECT v FROM read_parquet('%s/a.parquet', can_have_nan = true) WHERE v > 1000")) {
+            assertThat(cluster.select(query.formatted(cluster.store("t").location())))
+                    .as(query)
+                    .containsExactly("(nan,)");
+        }
+    }
+
+    @Test
     void aBoundThatIsNaNIsIgnored() throws IOException {
         register("double", column(Type.DOUBLE), bounds(real(Double.NaN), real(Double.NaN)), real(Double.NaN), real(1));
 
