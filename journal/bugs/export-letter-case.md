@@ -8,7 +8,7 @@ Fixed. Listed as formats/06. Breaks D7, D8.
 
 **Cause.** Only the catalog checked spelling.
 
-**Fix.** The check moved into `Hazards`, at any depth. The export is refused, and `verify --data` reports the file.
+**Fix.** The check moved into `Hazards`, at any depth. The export is refused, and `verify --data` gives a notice of the file.
 
 **Test.** `MisleadingFilesTest.aColumnInAnotherLetterCaseIsRefused`, `ParquetCheckTest`.
 

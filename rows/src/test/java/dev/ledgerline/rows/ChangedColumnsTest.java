@@ -24,6 +24,7 @@ import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.rewrite.Rewrites;
 import dev.ledgerline.rows.source.TextOptions;
+import dev.ledgerline.rows.verify.ParquetCheck;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,15 @@ class ChangedColumnsTest {
         cluster.commit("t", "own.parquet", null);
 
         assertThatThrownBy(() -> cluster.select("SELECT c FROM t")).hasMessageContaining("files hold as 'a'");
+        TableClient renamed = cluster.client.table("t");
+        assertThat(new ParquetCheck()
+                        .problemsOf(
+                                renamed.describe(),
+                                renamed.plan(PlanRequest.ALL.withStats(true)).toList(),
+                                notice -> {}))
+                .singleElement()
+                .asString()
+                .contains("files hold as 'a'");
     }
 
     @Test

@@ -29,8 +29,7 @@ final class EngineCheck {
         hazards = new Hazards(table);
     }
 
-    /** A misspelled column is a fault of its file. The other hazards are faults of engines, and give notices. */
-    void inspect(List<LocalFile> files, ParquetGroup group, Consumer<String> problems, Consumer<String> notices) {
+    void inspect(List<LocalFile> files, ParquetGroup group, Consumer<String> notices) {
         List<Hazard> possible =
                 hazards.of(group.schema(), group.files().get(0).layout().origin());
         if (possible.isEmpty()) {
@@ -43,9 +42,8 @@ final class EngineCheck {
                         .filter(hazard::harms)
                         .map(Hazard.Engine::title)
                         .collect(Collectors.joining(", "));
-                (hazard.cause() == Hazard.Cause.SPELLING ? problems : notices)
-                        .accept("%s %s, so it is not fit for %s. %s"
-                                .formatted(file.location(), hazard.problem(), engines, Hazards.REMEDY));
+                notices.accept("%s %s, so it is not fit for %s. %s"
+                        .formatted(file.location(), hazard.problem(), engines, Hazards.REMEDY));
             }
         }
     }

@@ -134,7 +134,7 @@ public final class ParquetCheck implements DataFileCheck {
             } else {
                 wellTyped.add(group);
                 problems.addAll(PartitionCheck.falsehoods(engine, table, files, group));
-                engines.inspect(files, group, problems::add, notices);
+                engines.inspect(files, group, notices);
             }
         }
         if (!wellTyped.isEmpty()) {

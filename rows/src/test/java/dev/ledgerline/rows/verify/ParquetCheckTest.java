@@ -151,18 +151,18 @@ class ParquetCheckTest {
     }
 
     @Test
-    void aMisspelledColumnIsAProblemAndAFormThatOnlyOneEngineMisreadsIsANotice() {
+    void aLetterCaseOrAFormThatOnlyOtherEnginesMisreadIsANotice() {
         cluster.client.create("u", table("id long; seen timestamp_ntz"));
         cluster.putParquet("u", "capital", "SELECT 1::BIGINT AS ID");
         cluster.putParquet("u", "millis", "SELECT '2026-12-01'::TIMESTAMP_MS AS seen");
         List.of("capital", "millis").forEach(path -> cluster.commit("u", path, null));
         List<String> notices = new ArrayList<>();
 
-        assertThat(problems(cluster, "u", notices::add))
-                .singleElement()
-                .asString()
-                .contains("/capital spells the column 'id' as 'ID'");
-        assertThat(notices).singleElement().asString().contains("/millis", "milliseconds", "Iceberg for Java");
+        assertThat(problems(cluster, "u", notices::add)).isEmpty();
+        assertThat(notices)
+                .satisfiesExactlyInAnyOrder(
+                        notice -> assertThat(notice).contains("/capital spells the column 'id' as 'ID'"),
+                        notice -> assertThat(notice).contains("/millis", "milliseconds", "Iceberg for Java"));
     }
 
     @Test
