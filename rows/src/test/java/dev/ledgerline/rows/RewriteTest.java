@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Lease;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
@@ -27,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -169,6 +172,21 @@ class RewriteTest {
         assertThat(delete.get().matchedRows()).isEqualTo(2);
         assertThat(cluster.select("SELECT id, note FROM t"))
                 .containsExactly("(20, NULL)", "(21, new)", "(4, NULL)", "(9, NULL)");
+    }
+
+    @Test
+    void aCommandWhoseMergeIsAbandonedFindsItGoneAndDoesNotStartAgain() {
+        Future<RewriteReport> delete =
+                threads.submit(() -> cluster.rows.delete("t", "id < 3", new RewriteOptions(false, 1, true, null)));
+
+        table.merge(leaseFrom(delete).id()).abandon();
+
+        assertThatThrownBy(() -> delete.get(2, TimeUnit.MINUTES))
+                .cause()
+                .hasMessageContaining("abandoned")
+                .isInstanceOfSatisfying(
+                        LedgerlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NOT_FOUND));
+        assertThat(table.describe().version()).isEqualTo(3);
     }
 
     @Test

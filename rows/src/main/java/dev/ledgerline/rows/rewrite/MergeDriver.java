@@ -269,8 +269,9 @@ final class MergeDriver {
         MergeInfo info = Sweep.describeUnlessDropped(table, opened.id());
         if (info == null) {
             String failure = staging.failure();
-            throw LedgerlineException.badRequest(
-                    failure != null ? failure : "The merge " + opened.id() + " was abandoned. Nothing was changed.");
+            throw failure != null
+                    ? LedgerlineException.badRequest(failure)
+                    : LedgerlineException.notFound("The merge " + opened.id() + " was abandoned. Nothing was changed.");
         }
         return info.missingTasks().stream().sorted().toList();
     }
@@ -280,7 +281,7 @@ final class MergeDriver {
         for (int task = 0; task < tasks; task++) {
             byte[] note = staging.get(Task.Counts.noteOf(task));
             if (note == null) {
-                throw LedgerlineException.badRequest("Another process has ended the merge. The history shows how.");
+                throw LedgerlineException.notFound("Another process has ended the merge. The history shows how.");
             }
             total = total.plus(Json.readRequest(note, Task.Counts.class));
         }
