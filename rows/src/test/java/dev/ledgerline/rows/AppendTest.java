@@ -3,8 +3,10 @@ package dev.ledgerline.rows;
 import static dev.ledgerline.rows.Schemas.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.Actions;
@@ -146,6 +148,33 @@ class AppendTest {
         assertThat(cluster.storedPaths("t")).isEqualTo(cluster.livePaths("t"));
         assertThatThrownBy(() -> cluster.client.table("t").commit(Actions.of(uncommitted.entries(), List.of())))
                 .hasMessageContaining("vacuum");
+    }
+
+    @Test
+    void vacuumDeletesWhatAPausedWriterStoredAfterItsNoteWasTaken() throws IOException {
+        cluster.append("t", "id\n1\n");
+        TableClient table = cluster.client.table("t");
+        TableFolder folder = new TableFolder(table.describe().location());
+        List<LocalFile> written = Stream.of("early", "late")
+                .map(path -> new LocalFile(DataFile.of(path, 1), cluster.file("x")))
+                .toList();
+        NewFiles paused = new NewFiles(folder, table.describe().id(), written);
+        vacuumADayLater();
+        folder.store().putFile("late", cluster.file("x"));
+
+        paused.discardIfRefused(catchThrowableOfType(
+                LedgerlineException.class, () -> table.commit(paused.guard(Actions.of(paused.entries(), List.of())))));
+
+        vacuumADayLater();
+        assertThat(cluster.store("t").size("late")).isNegative();
+    }
+
+    private void vacuumADayLater() throws IOException {
+        Path folder = Path.of(cluster.store("t").location());
+        for (String note : cluster.store("t").list("_staging/", "", 10)) {
+            Files.move(folder.resolve(note), folder.resolve(note.replaceFirst("\\d{15}", "0".repeat(15))));
+        }
+        cluster.client.table("t").vacuum(false, path -> {});
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.List;
 /** Data files between being stored and being committed. Until their fate is known, a note lets vacuum find them. */
 public final class NewFiles {
     private final TableFolder folder;
+    private final String tableId;
     private final List<DataFile> entries;
     private final WriteNotes notes;
     private final List<String> noteNames;
@@ -21,11 +22,16 @@ public final class NewFiles {
     /** Notes the files, and stores them. */
     public NewFiles(TableFolder folder, String tableId, List<LocalFile> written) {
         this.folder = folder;
+        this.tableId = tableId;
         entries = LocalFile.entries(written);
         writtenFolder = new WrittenFolder(folder.store());
         notes = new WriteNotes(folder.store(), Platform.system());
-        noteNames = notes.write(tableId, entries.stream().map(DataFile::path).toList());
+        noteNames = note();
         folder.publish(written);
+    }
+
+    private List<String> note() {
+        return notes.write(tableId, entries.stream().map(DataFile::path).toList());
     }
 
     public List<DataFile> entries() {
@@ -59,9 +65,22 @@ public final class NewFiles {
      * Vacuum then decides by the note and the log.
      */
     public void discardIfRefused(LedgerlineException failure) {
+        if (!isRefusal(failure)) {
+            leaveToVacuum(failure);
+            return;
+        }
         try {
-            if (isRefusal(failure)) {
-                discard();
+            discard();
+        } catch (LedgerlineException e) {
+            failure.addSuppressed(e);
+        }
+    }
+
+    /** Notes the files again if vacuum has taken their note, since a paused writer may have stored some after that. */
+    public void leaveToVacuum(LedgerlineException failure) {
+        try {
+            if (noteNames.stream().anyMatch(note -> folder.store().size(note) < 0)) {
+                note();
             }
         } catch (LedgerlineException e) {
             failure.addSuppressed(e);

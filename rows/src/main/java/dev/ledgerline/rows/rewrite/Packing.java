@@ -342,7 +342,11 @@ final class Packing {
                         })),
                         options);
             } catch (LedgerlineException e) {
-                stored = NewFiles.isRefusal(e) ? packed : null;
+                if (NewFiles.isRefusal(e)) {
+                    stored = packed;
+                } else {
+                    packed.leaveToVacuum(e);
+                }
                 throw e;
             }
             taken.passOver(version);
