@@ -164,6 +164,7 @@ class PlanTest extends Fakes {
     @Test
     void aFeedThatGetsFurtherOutlastsAnyNumberOfBreaks() throws IOException {
         String end = "{\"end\":{\"version\":5}}\n";
+        Duration patience = Duration.ofSeconds(3);
         IntFunction<String> commit = version -> changeLines().replace("\"version\":1", "\"version\":" + version);
         FakeCoordinator flaky = coordinator(request -> {
             if (!request.target().contains("/changes")) {
@@ -171,11 +172,15 @@ class PlanTest extends Fakes {
             }
             int from = Integer.parseInt(request.target().replaceAll(".*from=([0-9]+).*", "$1"));
             String reply = ok(commit.apply(from + 1) + commit.apply(from + 2) + end);
+            if (from == 1) {
+                // So that the second break comes when the patience with the first is used up.
+                Thread.sleep(patience.toMillis());
+            }
             return from == 3 ? reply : cutOff(reply, 60);
         });
         ByteArrayOutputStream out = new ByteArrayOutputStream();
 
-        client(Duration.ofMillis(200), flaky).table("t").withId("first").copyChanges(0, null, Duration.ZERO, out);
+        client(patience, flaky).table("t").withId("first").copyChanges(0, null, Duration.ZERO, out);
 
         assertThat(out.toString(UTF_8))
                 .isEqualTo(IntStream.rangeClosed(1, 5).mapToObj(commit).collect(Collectors.joining()));

@@ -1,12 +1,17 @@
 package dev.ledgerline.rows;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.Plan;
+import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
@@ -98,8 +103,16 @@ public final class TestCluster implements AutoCloseable {
     /** Takes a version. */
     public void expireAllButTheNewestVersion(String table) {
         client.table(table).alter(new TableChange(List.of(), Duration.ZERO));
-        // Retention is counted in whole milliseconds.
-        Platform.system().sleep(Duration.ofMillis(2));
+        // A coordinator that was slow to read the store's clock lets versions expire later.
+        TableClient named = client.table(table).withDeletionVectors();
+        At before = At.version(named.describe().version() - 1);
+        long endNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        Throwable refusal;
+        do {
+            Platform.system().sleep(Duration.ofMillis(2));
+            refusal = catchThrowable(() -> named.describe(before));
+        } while (refusal == null && System.nanoTime() - endNanos < 0);
+        assertThat(refusal).hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
     }
 
     public Store store(String table) {

@@ -474,11 +474,13 @@ class ExactValuesTest extends OnSpark {
     }
 
     @Test
-    @KnownBug(value = "spark-char-columns-missed-rows", failsWith = "ab  ")
+    @KnownBug(value = "spark-char-columns-missed-rows", failsWith = "the rows that Spark finds, against those of query")
     void alsoWhereAnEarlierReleaseHasStoredThePadding() throws IOException {
         createWithAPaddedValue("old_codes");
 
-        assertThat(rows("SELECT * FROM ledger.old_codes WHERE code = 'ab'")).hasSize(matchesOfQuery("old_codes"));
+        assertThat(rows("SELECT * FROM ledger.old_codes WHERE code = 'ab'"))
+                .as("the rows that Spark finds, against those of query")
+                .hasSize(matchesOfQuery("old_codes"));
     }
 
     @Test

@@ -58,12 +58,14 @@ class KeyIndexTest {
 
     /** In the small heaps, neither the inputs' buffers nor their tables of rows fit at once. */
     @ParameterizedTest(name = "{0} runs of up to {1} files of up to {2} keys in {3} MiB")
-    @CsvSource({"1,50,5,110", "3,8,3,110", "300,10,100,8", "30,200,200,8", "3,150000,4,4", "8,4000,800,512"})
-    void aMergeKeepsExactlyTheKeysOfTheRowsThatItKeeps(int count, int mostFiles, int mostKeys, long heapMebibytes) {
+    @CsvSource({"1,50,5,110,8", "3,8,3,110,8", "300,10,100,8,8", "30,200,200,8,8", "3,150000,4,4,8", "8,4000,800,512,16"
+    })
+    void aMergeKeepsExactlyTheKeysOfTheRowsThatItKeeps(
+            int count, int mostFiles, int mostKeys, long heapMebibytes, long spillMebibytes) {
         for (int seed = 0; seed < (count * mostFiles < 100 ? 100 : 1); seed++) {
             Random random = new Random(KeyHash.of(seed + mostFiles));
-            try (KeyedRuns fixture = new KeyedRuns(
-                    TestResources.create(heapMebibytes << 20, 16 << 20, Platform.system(), Cores.pool(3)))) {
+            try (KeyedRuns fixture = new KeyedRuns(TestResources.create(
+                    heapMebibytes << 20, spillMebibytes << 20, Platform.system(), Cores.pool(3)))) {
                 Files expected = new Files();
                 List<MaskedRun> inputs = new ArrayList<>();
                 for (int i = 0; i < count; i++) {

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.TableFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -89,7 +90,7 @@ class FullStoreTest {
     }
 
     @Test
-    @KnownBug(value = "writers-take-the-ballast", failsWith = "code to raise a throwable")
+    @KnownBug(value = "writers-take-the-ballast", failsWith = "the refusal of a write into the freed room")
     void aWriterLeavesTheRoomThatTheBallastHasMade() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node node = cluster.start();
@@ -97,7 +98,9 @@ class FullStoreTest {
             node.ledger.restoreBallast();
             Ballast.forFreeing(node.store).releaseAfter(new StoreException("No space left on device"));
 
-            assertThatThrownBy(() -> node.append(1)).isInstanceOf(LedgerlineException.class);
+            Throwable refusal = catchThrowable(() -> node.append(1));
+            assertThat(refusal).as("the refusal of a write into the freed room").isNotNull();
+            assertThat(refusal).isInstanceOf(LedgerlineException.class);
         }
     }
 

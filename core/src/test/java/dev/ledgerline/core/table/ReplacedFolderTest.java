@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static dev.ledgerline.core.table.TableFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -121,12 +122,14 @@ class ReplacedFolderTest {
 
     /** That is all which {@code rsync --delete} does to a folder with the same log. */
     @Test
-    @KnownBug(value = "write-across-a-replaced-folder", failsWith = "code to raise a throwable")
+    @KnownBug(value = "write-across-a-replaced-folder", failsWith = "the refusal of a deleted file")
     void aFileThatIsDeletedBeforeItsCommitIsMissed() throws IOException {
         storeFiles("kept", "undone-1", "undone-2", "own");
         Files.delete(folder.resolve(NAME).resolve("own"));
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own"));
+        Throwable refusal = catchThrowable(() -> commit(serving, "own"));
+        assertThat(refusal).as("the refusal of a deleted file").isNotNull();
+        assertThat(refusal).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
     }
 
     @Test

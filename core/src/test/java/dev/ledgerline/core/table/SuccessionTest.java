@@ -148,7 +148,7 @@ class SuccessionTest {
 
     /** As above, but with many tables, whose takeovers share that core. */
     @Test
-    @KnownBug(value = "failover-on-busy-coordinators", failsWith = "to be less than")
+    @KnownBug(value = "failover-on-busy-coordinators", failsWith = "the wait for a hundred takeovers")
     void soDoesOneThatInheritsAHundredTables() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             Cluster.Node frozen = cluster.startRemote("frozen");
@@ -173,6 +173,7 @@ class SuccessionTest {
 
             Duration silence = Duration.ofSeconds(1);
             assertThat(Duration.ofMillis(5).multipliedBy(calls.get()).plus(silence))
+                    .as("the wait for a hundred takeovers")
                     .isLessThan(Duration.ofSeconds(3));
         }
     }

@@ -280,6 +280,20 @@ class RecoveryRulesTest {
         assertThat(broken()).containsExactly(Promise.SOUND);
     }
 
+    @Test
+    void aRepeatMayBeStoppedByACommitThatCameWhileItCopied() {
+        String said = "The table recovered has had commits after version 5, which this recovery would drop";
+        replace(5, 2);
+        plan("new", 5, 1L, 2L);
+        long start = time++;
+        commit("new", 4, 6);
+        events.add(new Run(start, time++, Job.REPLACE, "", 4, NONE, NONE, "", said));
+        assertThat(broken()).isEmpty();
+
+        events.add(new Run(time++, time++, Job.REPLACE, "", 4, NONE, NONE, "", said));
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
     private void replace(long version, long copied) {
         run(Job.REPLACE, "", 0, version, copied);
         describe("new", version);

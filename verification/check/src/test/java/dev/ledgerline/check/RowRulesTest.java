@@ -276,6 +276,18 @@ class RowRulesTest {
         assertThat(broken()).containsExactly(Promise.SOUND);
     }
 
+    @Test
+    void aPausedCoordinatorMayOpenAKilledCommandsMergeMuchLater() {
+        long paused = time++;
+        run(RowWork.of(Verb.MERGE, List.of(REVISED)), Command.KILLED, Question.NONE);
+        time += Command.ABANDONED_AFTER.toMillis() * 1000;
+        events.add(new OpenMerges(time++, time++, List.of()));
+        events.add(new Fault(paused, time++, "pause", "a", false));
+        events.add(failure(Verb.OPTIMIZE, 0, 4, "Packed nothing"));
+
+        assertThat(broken()).isEmpty();
+    }
+
     /** The command begins at version 1, just as version 2 removes its file. */
     private void failBesidePacking(Verb verb, long micros, int status, String said) {
         Command failure = failure(verb, micros, status, said);

@@ -665,7 +665,7 @@ class StockSparkTest extends StockSpark {
     }
 
     @Test
-    @KnownBug(value = "iceberg-count-hangs", failsWith = "to be true but was false")
+    @KnownBug(value = "iceberg-count-hangs", failsWith = "whether the workers have ended")
     void aPlanThatIsLeftAtItsFirstDeleteFileFreesItsWorkers() throws Exception {
         append("left", parquet("SELECT 1L AS a, 2L AS b"));
         Path swapped = commitDirectly("left", "b a");
@@ -690,7 +690,9 @@ class StockSparkTest extends StockSpark {
             }
             workers.shutdown();
 
-            assertThat(workers.awaitTermination(1, TimeUnit.SECONDS)).isTrue();
+            assertThat(workers.awaitTermination(1, TimeUnit.SECONDS))
+                    .as("whether the workers have ended")
+                    .isTrue();
         } finally {
             workers.shutdownNow();
         }

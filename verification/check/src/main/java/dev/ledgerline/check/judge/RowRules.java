@@ -246,10 +246,11 @@ final class RowRules {
                                 || (other.status() != 0 && !hasLostItsMerge(other, command.start())));
     }
 
-    /** Whether all merges that were open a while after the command, when its last request had landed, have ended. */
+    /** Whether all merges that were open a while after the command and its faults, when its last request had landed, have ended. */
     private boolean hasLostItsMerge(Command failed, long time) {
+        long undisturbed = faultsDuring(failed).mapToLong(Fault::end).reduce(failed.end(), Math::max);
         List<OpenMerges> listings = history.all(OpenMerges.class).stream()
-                .filter(open -> open.start() > failed.end() + ABANDONED_AFTER_MICROS && open.end() < time)
+                .filter(open -> open.start() > undisturbed + ABANDONED_AFTER_MICROS && open.end() < time)
                 .toList();
         return listings.stream()
                 .anyMatch(

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The promises about how the commands on the recovered name end. */
@@ -25,6 +27,8 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
 
     /** For how long a command repeats a request that fails, and a pin lasts. */
     private static final long PATIENCE_MICROS = 60_000_000;
+
+    private static final Pattern OVERTAKEN = Pattern.compile("has had commits after version (\\d+)");
 
     void check() {
         summarize();
@@ -84,9 +88,8 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
                             && missedRemovedFolder(run, "lacks the file"));
         } else if (run.job() == Job.RECOVER || run.job() == Job.REPLACE) {
             List<Holder> met = holders.during(run.start(), run.end());
-            boolean mayBeARepeat = met.stream()
-                    .anyMatch(holder ->
-                            run.said().contains("--discard " + holder.id) && mayRepeatRecoveryOf(holder, run));
+            boolean mayBeARepeat =
+                    met.stream().anyMatch(holder -> sparedCommitsOf(holder, run) && mayRepeatRecoveryOf(holder, run));
             return run.status() == CONFLICT && (mayBeARepeat || met.size() > (run.job() == Job.REPLACE ? 1 : 0));
         }
         return switch (run.status()) {
@@ -97,6 +100,13 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
             case FAILED, BAD_INPUT, CONFLICT -> holders.mayMeetRemoval(run.start(), run.end());
             default -> false;
         };
+    }
+
+    /** Either it found them at its start, or the first of them came while it copied. */
+    private static boolean sparedCommitsOf(Holder holder, Run run) {
+        Matcher overtaken = OVERTAKEN.matcher(run.said());
+        return run.said().contains("--discard " + holder.id)
+                || (overtaken.find() && holder.knownBefore(run.start()) <= Long.parseLong(overtaken.group(1)));
     }
 
     /** It cannot if that recovery reported its success, and this run reads another copy. */
