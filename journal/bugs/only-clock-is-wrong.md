@@ -13,7 +13,8 @@ Fixed, for a step under a running process and for a clock that is wrong at the s
 
 **Fix, across starts.** On a directory a period must also have been measured. The measure is the machine's uptime, which goes on between processes. Coordinators
 every ten minutes, and each vacuum, store the stretch of dates that it has covered. A process goes on with a stretch if its date less its uptime is the same, and else
-begins one. `MeasuredTime` leaves out what lies between stretches and before the first, for versions, keys and writers' notes. That also covers a paused virtual machine whose clock is then set.
+begins one. `MeasuredTime` leaves out what lies between stretches, for versions, keys and writers' notes. That also covers a paused virtual machine whose clock is then set.
+It leaves out what lies before the first too, except for notes: one that is taken early only has its writer's commit refused, and the fault check backdates notes to show that.
 A [slow clock](slow-clock-at-one-start.md) took one more rule.
 
 | Option | Why not |

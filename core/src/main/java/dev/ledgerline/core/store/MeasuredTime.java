@@ -45,8 +45,12 @@ final class MeasuredTime {
         this.startUpMillis = clock.read().upMillis();
     }
 
-    /** How much further back than {@code period} a date must lie for that period to have been measured since. */
-    long unmeasuredMillis(Duration period) {
+    /**
+     * How much further back than {@code period} a date must lie for that period to have been measured since.
+     *
+     * @param believesEarlier whether time before the first stretch counts as the clock shows it
+     */
+    long unmeasuredMillis(Duration period, boolean believesEarlier) {
         SteadyClock.Reading now = clock.read();
         if (now.upMillis() - startUpMillis > period.toMillis()) {
             return 0;
@@ -64,7 +68,7 @@ final class MeasuredTime {
             unmeasuredMillis += Math.max(0, reachedMillis - earlier.untilMillis);
             reachedMillis = Math.min(reachedMillis, earlier.fromMillis);
         }
-        return now.steadyMillis() - reachedMillis - unmeasuredMillis >= period.toMillis()
+        return believesEarlier || now.steadyMillis() - reachedMillis - unmeasuredMillis >= period.toMillis()
                 ? unmeasuredMillis
                 : now.steadyMillis();
     }

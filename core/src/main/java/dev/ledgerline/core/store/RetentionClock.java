@@ -95,7 +95,18 @@ public final class RetentionClock {
 
     /** A period that began before this time is surely over. */
     public long cutoffMillis(Duration period) {
-        return earliestMillis() - period.toMillis() - (store.isRemote() ? 0 : measured.unmeasuredMillis(period));
+        return cutoff(period, false);
+    }
+
+    /** For a period whose early end loses nothing. It need not be measured before the store's first record of the time. */
+    public long harmlessCutoffMillis(Duration period) {
+        return cutoff(period, true);
+    }
+
+    private long cutoff(Duration period, boolean believesEarlier) {
+        return earliestMillis()
+                - period.toMillis()
+                - (store.isRemote() ? 0 : measured.unmeasuredMillis(period, believesEarlier));
     }
 
     /** Whether the store tells the time, and this machine has the same. */

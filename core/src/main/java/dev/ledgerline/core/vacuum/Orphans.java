@@ -46,7 +46,10 @@ final class Orphans {
 
     /** Hands {@code delete} the files that may go, a batch at a time. A dry run leaves the log and the notes alone. */
     void run(boolean dryRun, Consumer<List<Dated>> delete) {
-        takeNoted(table.clock().cutoffMillis(WriteNotes.PATIENCE) + WriteNotes.PATIENCE.toMillis(), dryRun, delete);
+        takeNoted(
+                table.clock().harmlessCutoffMillis(WriteNotes.PATIENCE) + WriteNotes.PATIENCE.toMillis(),
+                dryRun,
+                delete);
         TableState state = table.current();
         // A stream that is down keeps the names of its uncommitted files in its checkpoint.
         long oldMillis = Math.min(
