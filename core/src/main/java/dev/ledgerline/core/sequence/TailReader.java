@@ -161,6 +161,7 @@ final class TailReader {
 
     /** Returns null if cleanup or damage means that the log cannot be followed from {@code known}. */
     private @Nullable TableState follow(TableState known, @Nullable Word word) {
+        long newestTerm = log.terms().newest();
         try {
             Replay replay = new Replay(storage, log, Transitions.trusting(storage), known);
             TableState near = replay.toEndWithin(FAR);
@@ -187,7 +188,10 @@ final class TailReader {
         } catch (CorruptException e) {
             // What was read ahead may be a slot that the store has taken back since.
             log.forget(known.slot() + 1, known.slot() + CACHED_AHEAD);
-            if (log.floor() <= known.slot()) {
+            if (log.terms().newest() > newestTerm) {
+                // The replay may have passed from slots that a new fence left out to those behind that fence.
+                return follow(known, word);
+            } else if (log.floor() <= known.slot()) {
                 LOG.warn("{} Loading {} again.", e.detail(), storage.store().location());
             }
             return null;

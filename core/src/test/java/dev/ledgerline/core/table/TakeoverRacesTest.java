@@ -14,6 +14,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Sequencer;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Pause;
 import dev.ledgerline.core.store.SimulatedCrash;
@@ -119,6 +120,29 @@ class TakeoverRacesTest {
         successor.append(1);
         follower.assertCurrent();
         sequencer.assertCurrent();
+    }
+
+    @Test
+    void aReaderThatHearsOfAFenceAmidSlotsThatItLeftOutSeesNoDamage() {
+        try (Pause fence = successor.store.pauseAt(Kind.CREATE.of("/fence"))) {
+            CompletableFuture<Void> takeover = CompletableFuture.runAsync(this::succeed);
+            fence.awaitReached();
+            landLate(0);
+            landLate(1);
+            TableLog reader = follower.table().log();
+            follower.resources.resources().cache().clear();
+            follower.pauseAt(Kind.ANSWER.of(cluster.slotName(first)), () -> {
+                fence.resume();
+                takeover.join();
+                reader.log().terms().findLater();
+            });
+            List<StoreStep> steps = follower.store.recordSteps();
+
+            assertThat(reader.head().look().version()).isEqualTo(4);
+
+            assertThat(steps).as("a new load, as after damage").noneMatch(Kind.READ.of("checkpoints/"));
+        }
+        follower.assertCurrent();
     }
 
     @Test
@@ -310,6 +334,21 @@ class TakeoverRacesTest {
     private void succeed() {
         TableFixture.takeOver(successor.table());
         successor.append(1);
+    }
+
+    /** Stores a slot of the sequencer's term, with so many in flight before it. */
+    private void landLate(int unconfirmed) {
+        Log log = sequencer.table().log().log();
+        Slot slot = new Slot(
+                start.sequencer().term(),
+                start.digest(),
+                first + unconfirmed,
+                start.version(),
+                start.version(),
+                start.timeMillis(),
+                unconfirmed,
+                List.of());
+        log.put(start.termOrdinal(), slot, log.seal(slot));
     }
 
     private void commitLater(Cluster.Node node) {
