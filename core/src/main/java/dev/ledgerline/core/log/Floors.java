@@ -40,6 +40,7 @@ final class Floors {
         }
     }
 
+    /** The floor before stays, since a listing may lack both an object that comes and one that goes while it runs. */
     void raise(long slot) {
         String name = FOLDER + Ordinals.descending(slot);
         if (!Envelope.FLOOR.create(store, name, slot) && isStray(name)) {
@@ -48,6 +49,7 @@ final class Floors {
         }
         own = name;
         List<Store.Dated> lower = store.list(FOLDER, name, 1000).stream()
+                .skip(1)
                 .map(store::find)
                 .filter(Objects::nonNull)
                 .toList();

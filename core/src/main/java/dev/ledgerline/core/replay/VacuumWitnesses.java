@@ -39,7 +39,15 @@ public final class VacuumWitnesses {
 
     /** Follows {@link #read}, with the state that was loaded meanwhile. */
     public void noteLoaded(TableState loaded) {
-        oldestVersion = firstNames.contains(BEGUN) ? firstOf(firstNames).orElse(loaded.version()) : 0;
+        if (areAllGone() || oldestListed(loaded) > loaded.upkeep().vacuumedVersion()) {
+            // A listing beside a vacuum may lack both the witness that came and those that went.
+            read();
+        }
+        oldestVersion = oldestListed(loaded);
+    }
+
+    private long oldestListed(TableState loaded) {
+        return firstNames.contains(BEGUN) ? firstOf(firstNames).orElse(loaded.version()) : 0;
     }
 
     /** Whether vacuum may even have passed the newest version. */

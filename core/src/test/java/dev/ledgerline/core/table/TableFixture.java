@@ -27,6 +27,7 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Store;
 import java.io.ByteArrayInputStream;
@@ -160,6 +161,10 @@ public final class TableFixture implements AutoCloseable {
 
     public Table table() {
         return ledger.table(NAME);
+    }
+
+    public TableState state() {
+        return table().log().current();
     }
 
     public long commit(Model.Edit edit) {
