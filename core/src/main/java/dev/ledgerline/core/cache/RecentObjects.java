@@ -11,11 +11,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link BlockCache} for objects that are read whole, and are too many for a file each. Copies are appended
- * to shared cache files, of which the oldest goes first. They end with the process, and their readers check sums.
+ * to shared cache files, of which the oldest goes first. They end with the process, which remembers their checksums.
  * Thread-safe.
  */
 public final class RecentObjects {
@@ -26,7 +27,7 @@ public final class RecentObjects {
     /** A copy's key and place take about 128 bytes, and all of them a thirty-second of the memory cache's size. */
     private static final int MEMORY_CACHE_BYTES_PER_OBJECT = 4 << 10;
 
-    private record Place(CacheFile file, long offset, int length) {}
+    private record Place(CacheFile file, long offset, int length, int checksum) {}
 
     private record Segment(CacheFile file, List<Object> keys) {}
 
@@ -51,14 +52,24 @@ public final class RecentObjects {
         return place != null && !place.file.isGone();
     }
 
-    /** Returns null if there is no copy, which says nothing about the store. */
+    /** Returns null if there is no sound copy, which says nothing about the store. */
     public byte @Nullable [] get(Object key) {
         Place place = places.get(key);
         if (place == null) {
             return null;
         }
         byte[] bytes = new byte[place.length];
-        return place.file.read(place.offset, bytes, 0, bytes.length) ? bytes : null;
+        if (place.file.read(place.offset, bytes, 0, bytes.length) && checksumOf(bytes) == place.checksum) {
+            return bytes;
+        }
+        places.remove(key, place);
+        return null;
+    }
+
+    private static int checksumOf(byte[] bytes) {
+        CRC32C sum = new CRC32C();
+        sum.update(bytes);
+        return (int) sum.getValue();
     }
 
     /** Keeps a copy if the disk has room. Use a small record of your own as the key. */
@@ -70,7 +81,7 @@ public final class RecentObjects {
         long offset = segment.file.append(ByteBuffer.wrap(bytes));
         if (offset >= 0) {
             segment.keys.add(key);
-            places.put(key, new Place(segment.file, offset, bytes.length));
+            places.put(key, new Place(segment.file, offset, bytes.length, checksumOf(bytes)));
         }
     }
 

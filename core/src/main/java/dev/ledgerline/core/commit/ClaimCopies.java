@@ -170,7 +170,7 @@ public record ClaimCopies(Storage storage) {
         byte[] buffer = new byte[PIECE_BYTES];
         try (Upload upload = store.upload(to)) {
             for (Span piece : new Span(0, size).pieces(PIECE_BYTES)) {
-                store.read(from, piece.offset(), buffer, 0, (int) piece.length());
+                store.readUncached(from, piece.offset(), buffer, 0, (int) piece.length());
                 upload.write(ByteBuffer.wrap(buffer, 0, (int) piece.length()));
             }
             upload.finish();

@@ -180,12 +180,12 @@ public enum Envelope {
         }
         long end = size - Integer.BYTES;
         byte[] header = new byte[HEADER_BYTES + Integer.BYTES];
-        store.read(objectName, 0, header, 0, header.length);
+        store.readUncached(objectName, 0, header, 0, header.length);
         if (kindOf(header) != this) {
             throw refusal;
         }
         byte[] trailer = new byte[Integer.BYTES];
-        store.read(objectName, end, trailer, 0, trailer.length);
+        store.readUncached(objectName, end, trailer, 0, trailer.length);
         CRC32C crc = new CRC32C();
         new StoredBytes(store, objectName, 0, end).addTo(crc);
         if ((int) crc.getValue() != checksumIn(trailer)) {

@@ -48,7 +48,7 @@ final class StoredBytes extends InputStream {
     private boolean hasMore() {
         if (!piece.hasRemaining() && next < end) {
             int length = (int) Math.min(PIECE_BYTES, end - next);
-            store.read(name, next, piece.array(), 0, length);
+            store.readUncached(name, next, piece.array(), 0, length);
             piece.clear().limit(length);
             next += length;
         }

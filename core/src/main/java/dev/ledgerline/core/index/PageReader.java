@@ -56,10 +56,13 @@ final class PageReader {
     private void readNeighbours(Pieces pieces, long[] addresses, int from, int to, Visitor visitor) {
         int piece = Pages.pieceOf(addresses[from]);
         int offset = Pages.offsetOf(addresses[from]);
-        if (!fill(pieces, addresses, from, to)) {
+        int length = Pages.endOf(addresses[to - 1]) - offset;
+        buffer.reserve(length + ByteSource.SLACK_BYTES);
+        pieces.read(piece, offset, buffer.bytes, length, fromStore);
+        if (!areSound(pieces, addresses, from, to)) {
             // It may be only the local copy that is damaged.
-            pieces.distrust(piece);
-            if (!fill(pieces, addresses, from, to)) {
+            pieces.readAgain(piece, offset, buffer.bytes, length);
+            if (!areSound(pieces, addresses, from, to)) {
                 throw new CorruptException(
                         pieces.nameOf(piece), "a checksum near offset " + offset + " does not match");
             }
@@ -74,11 +77,8 @@ final class PageReader {
         }
     }
 
-    private boolean fill(Pieces pieces, long[] addresses, int from, int to) {
+    private boolean areSound(Pieces pieces, long[] addresses, int from, int to) {
         int offset = Pages.offsetOf(addresses[from]);
-        int length = Pages.endOf(addresses[to - 1]) - offset;
-        buffer.reserve(length + ByteSource.SLACK_BYTES);
-        pieces.read(Pages.pieceOf(addresses[from]), offset, buffer.bytes, length, fromStore);
         for (int i = from; i < to; i++) {
             if (!pieces.isSound(addresses[i], buffer.bytes, Pages.offsetOf(addresses[i]) - offset)) {
                 return false;

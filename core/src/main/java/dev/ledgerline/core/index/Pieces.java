@@ -98,8 +98,12 @@ final class Pieces {
         return names.isEmpty() ? headName : names.get(piece);
     }
 
-    void distrust(int piece) {
+    /** Reads a range past all caches, after a check has failed, and drops the copies of its piece. The head came past them. */
+    void readAgain(int piece, int offset, byte[] into, int length) {
         store.distrust(nameOf(piece));
+        if (!names.isEmpty()) {
+            store.readUncached(names.get(piece), offset, into, 0, length);
+        }
     }
 
     /** Whether no read costs a request. */

@@ -60,8 +60,11 @@ final class Window {
         }
         boolean isIntact = isIntact(section);
         if (!isIntact && inline == null) {
-            objects.store().distrust(objects.name(section.object()));
-            fill(section);
+            String name = objects.name(section.object());
+            objects.store().distrust(name);
+            held = Extent.NONE;
+            objects.store().readUncached(name, section.offset(), bytes, 0, section.length());
+            held = section;
             isIntact = isIntact(section);
         }
         if (!isIntact) {

@@ -66,7 +66,9 @@ final class InlineObject extends RunObject {
     }
 
     @Override
-    void distrust() {}
+    void readAgain(long offset, int length, ByteSink buffer, ByteSource into) {
+        read(offset, length, buffer, into);
+    }
 
     @Override
     RunObject uncached() {

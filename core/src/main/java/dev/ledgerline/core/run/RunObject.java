@@ -33,8 +33,8 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
     /** Points {@code into} at a range of the object, which may have been read into {@code buffer}. */
     abstract void read(long offset, int length, ByteSink buffer, ByteSource into);
 
-    /** Makes the next read go to the source of truth. */
-    abstract void distrust();
+    /** The same from the source of truth, after a check has failed. Drops the copies of the object. */
+    abstract void readAgain(long offset, int length, ByteSink buffer, ByteSource into);
 
     /** Lets a slow store fetch a range in parallel, since most of it is about to be read. */
     final void prefetch(long offset, long length) {
@@ -107,16 +107,26 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
         return footer;
     }
 
-    /** Straight from the store. */
+    /** Not from memory. */
     final Footer readFooter(long offset, int length) {
-        ByteSource in = new SectionReader(0).openFooter(this, offset, length);
+        return readFooter(offset, length, false);
+    }
+
+    private Footer readFooter(long offset, int length, boolean again) {
+        SectionReader reader = new SectionReader(0);
+        if (again) {
+            reader.fillAgain(this, offset, length);
+        }
+        ByteSource in = reader.openFooter(this, offset, length);
         try {
             Footer.Identity identity = Footer.Identity.readFrom(in);
             if (identity.version() > Layout.VERSION) {
                 throw Layout.newerVersion(name(), identity.version());
             }
             if (!identity.run().equals(run) || identity.part() != part) {
-                distrust();
+                if (!again) {
+                    return readFooter(offset, length, true);
+                }
                 throw corrupt("it holds the bytes of " + Layout.objectName(identity.run(), identity.part()));
             }
             return Footer.readFrom(in, identity.version(), part == Layout.MANIFEST);

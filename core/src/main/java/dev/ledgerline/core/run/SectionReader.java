@@ -48,8 +48,7 @@ final class SectionReader {
             fill(object, offset, length + Math.max(0, Math.min(readAheadBytes, bytesAfter)));
         }
         if (!select(offset, length, salt)) {
-            object.distrust();
-            fill(object, offset, length);
+            fillAgain(object, offset, length);
             if (!select(offset, length, salt)) {
                 windowObject = null;
                 throw object.corrupt(
@@ -69,6 +68,14 @@ final class SectionReader {
         checkPlace(object, offset, length);
         windowObject = null;
         object.read(offset, length, buffer, window);
+        windowObject = object;
+        windowOffset = offset;
+    }
+
+    /** The same past all caches, for a range that has failed a check. */
+    void fillAgain(RunObject object, long offset, int length) {
+        windowObject = null;
+        object.readAgain(offset, length, buffer, window);
         windowObject = object;
         windowOffset = offset;
     }

@@ -89,8 +89,11 @@ final class StoredObject extends RunObject {
     }
 
     @Override
-    void distrust() {
+    void readAgain(long offset, int length, ByteSink buffer, ByteSource into) {
         store.distrust(name());
+        buffer.reserve(length + ByteSource.SLACK_BYTES);
+        store.readUncached(name(), offset, buffer.bytes, 0, length);
+        into.wrap(buffer.bytes, 0, length);
     }
 
     @Override

@@ -75,13 +75,7 @@ public final class ScheduledStore extends ForwardingStore {
 
     @Override
     public void read(String name, long offset, byte[] into, int at, int length) {
-        if (length == 0) {
-            return;
-        }
-        Sink copy = (from, bytes, count, size) -> System.arraycopy(bytes, 0, into, at + (int) (from - offset), count);
-        if (offset < 0 || stream(name, new Span(offset, length), copy) < offset + length) {
-            throw CorruptException.shorterThan(name, offset + length);
-        }
+        readUncached(name, offset, into, at, length);
     }
 
     @Override

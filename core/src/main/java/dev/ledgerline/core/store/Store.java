@@ -64,8 +64,20 @@ public interface Store {
      */
     void read(String name, long offset, byte[] into, int at, int length);
 
+    /** The same, never from a cache. Only bytes that were read so can show that the stored object is damaged. */
+    default void readUncached(String name, long offset, byte[] into, int at, int length) {
+        if (length == 0) {
+            return;
+        }
+        Sink copy = (from, bytes, count, size) -> System.arraycopy(bytes, 0, into, at + (int) (from - offset), count);
+        if (offset < 0 || stream(name, new Span(offset, length), copy) < offset + length) {
+            throw CorruptException.shorterThan(name, offset + length);
+        }
+    }
+
     /**
-     * Hands {@code sink} a range of such an object, as far as the object goes, and returns the object's length.
+     * Hands {@code sink} a range of such an object, as far as the object goes, and returns the object's length. Never
+     * answered from a cache.
      *
      * @throws CorruptException if the object is missing, or ends before the range begins
      */

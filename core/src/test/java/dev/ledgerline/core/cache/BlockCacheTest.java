@@ -72,6 +72,20 @@ class BlockCacheTest {
     }
 
     @Test
+    void aDamagedCopyOfASmallObjectIsNone() {
+        try (TestResources roomy = TestResources.inline(256 << 20)) {
+            RecentObjects recent = new RecentObjects(roomy.resources());
+            recent.put("slot", new byte[100]);
+            assertThat(recent.get("slot")).hasSize(100);
+
+            roomy.overwriteScratchFiles();
+
+            assertThat(recent.get("slot")).isNull();
+            assertThat(recent.has("slot")).isFalse();
+        }
+    }
+
+    @Test
     void oneSmallReadFetchesOneBlock() {
         assertReads("part", 1_000_000, 1000);
 

@@ -44,8 +44,7 @@ public final class TestResources implements AutoCloseable {
 
     /** Flips a bit in each spill that is long enough, and says whether there was one. */
     public boolean damageSpills(long offset) {
-        Path folder = resources.disk().newFile(LocalFolder.SCRATCH).path().getParent();
-        try (Stream<Path> files = Files.list(folder)) {
+        try (Stream<Path> files = Files.list(scratchFolder())) {
             List<Path> spills =
                     files.filter(file -> file.toFile().length() > offset).toList();
             for (Path spill : spills) {
@@ -60,6 +59,21 @@ public final class TestResources implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Spoils all spills, and the caches that end with the process. */
+    public void overwriteScratchFiles() {
+        try (Stream<Path> files = Files.list(scratchFolder())) {
+            for (Path file : files.toList()) {
+                Files.writeString(file, "U".repeat((int) Files.size(file)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path scratchFolder() {
+        return resources.disk().newFile(LocalFolder.SCRATCH).path().getParent();
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cache.FailingDisk;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.condition.Rule;
 import dev.ledgerline.core.disk.Resources;
@@ -246,6 +247,20 @@ class IndexTreeTest {
             replace(name, sound);
         }
         open().verify();
+    }
+
+    @Test
+    void aFailingLocalDiskIsNotBlamedOnTheIndex() {
+        write(17_000, Paths.DATED, this::narrow);
+        build();
+        try (FailingDisk disk = new FailingDisk()) {
+            ColumnIndex index = ColumnIndex.open(run.ref(), column(), disk.inFrontOf(home));
+
+            Matches matches = search(index, "k > -1e12", List.of(), 0);
+
+            assertThat(index.isDamaged()).isFalse();
+            assertThat(read(matches)).isEqualTo(expected(0, IDS, -1));
+        }
     }
 
     @Test
