@@ -1,0 +1,37 @@
+# Tests that were loosened
+
+A design review listed the tests that had become less strict since 307fced9. A checker who wrote none of the changes judged them, by reading unless a run is named.
+
+| Change | Verdict |
+| --- | --- |
+| Five expected failures went while their bugs were open | Each has tests again: `CopiesTest` (J2), `UnfinishedCopyTest` (J6), `OnlyClockTest` (J9), `OneOutcomeTest` (J12) and `MinioLockTest` (J40) |
+| The fault check excuses four more failures | As strict. A failed merge now excuses "Packed nothing" only until a listing shows it gone. The other three need their own message and a harm that the check did, and the rows are still judged |
+| The simulated remote store takes nothing back | Right for S3. A file server that does is left to `PipelineRacesTest` |
+| The referee drops unsettled slots, accepts returned objects and expires by the auditor's clock | As strict. Such slots are not in the log yet, any object but a root must return byte for byte, and the auditor's time does pass |
+| `KeyIndexTest`'s spill cap doubled | Restored to 8 MiB in five cases. Run with 8 MiB, the sixth is rightly refused: sorting one input spills more than that, before any merge. The same commit had made sorts leave memory to others |
+| `IngestTest` has shorter rounds and fewer checkpoints | **Weaker, and not restored.** Kills and the exact tally are the same, but a kill less often meets one of Flink's commits |
+| The clock stops in the test of 300 uploads | As strict on memory and deadlock. It no longer bounds a wait; `MemoryBudgetTest` shows that one ends |
+| `ColumnIndexTest` has 120,000 rows | Moot: both tests went in 0f52fd75, which stored indexes beside their runs |
+| A remote read makes 8 requests, now 10 | As strict. The count is exact and the round trip is still one. It is the cost of fixes |
+
+## Changes since 70efe6d1
+
+| Change | Verdict |
+| --- | --- |
+| `Harms` | Stricter: it finds a backup at work again |
+| `Commands` repeats a recovery with `--discard` | Sound. Both runs are judged |
+| `RunRules` | Could blame a right run: a repeat that the table's first commit stops while it copies. Mended; `RecoveryRulesTest.aRepeatMayBeStoppedByACommitThatCameWhileItCopied` |
+| `RowRules` | Could blame a right run: a paused coordinator may open a killed command's merge over 10 s later. Mended; `RowRulesTest.aPausedCoordinatorMayOpenAKilledCommandsMergeMuchLater` |
+| `ChangedTablesExportTest` | Sound. "Refused" is any error of delta-rs, but other cases show that the same script reads an open export |
+| `HeldUpVacuum` | Stricter: the held-up batch always has all three files |
+| `VerifyBesideVacuumTest` | Run without its fix, it fails because verify calls the vacuumed file missing |
+
+## The model test
+
+It excuses an error only by its text, and compares whole reads exactly. But a pass shows less than it seems to:
+
+- A change excuses refusals for the rest of the table's life, also at versions from before it.
+- One right answer is enough for a reader, and the first round comes after two steps. So PyIceberg, delta-rs and Polars may be refused in most rounds.
+- A filter with a NaN literal leaves every row unjudged for them and for Trino, and counts as right.
+- The build's two seeds have no null partition.
+- A feed is judged by its sum over a range, and an update counts as a delete and an insert.
