@@ -17,5 +17,6 @@ Removals from before this release are judged so only once a token has committed 
 **Rejected.** Comparing the size with the entry's: at the commit, the refusals would let a token search for the size, and removal records do not keep it.
 
 **Test.** `OtherFilesTest`. It replaces `StoreDatesTest.aStrangersFileSurvivesBeingAddedAndRemoved`, which committed without a token.
+`aStrangersParquetFileSurvivesBeingAddedAndRemoved` is expected to fail.
 
-**Cost.** Up to three requests for each dead file of another name. Such a file stays if it is cut short or cannot be read, and so do its hidden versions in a bucket. Vacuum logs how many it left.
+**Cost.** Up to three requests for each dead file of another name. Such a file stays if it is cut short, and so do its versions behind a bucket's delete marker. Vacuum logs how many it left.

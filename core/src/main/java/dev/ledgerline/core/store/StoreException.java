@@ -89,6 +89,11 @@ public final class StoreException extends LedgerlineException {
                 || detail().contains("Operation not permitted");
     }
 
+    /** Whether the same call would be refused again, until someone acts. */
+    public boolean isLasting() {
+        return localCode != ErrorCode.BUSY || isDenied();
+    }
+
     /** Whether the wait for the store was given up, so that another call would likely wait as long. */
     public boolean isUnanswered() {
         return getCause() instanceof NoAnswerException;

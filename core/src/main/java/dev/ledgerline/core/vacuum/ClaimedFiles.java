@@ -13,12 +13,12 @@ import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
+import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,8 +74,13 @@ final class ClaimedFiles {
      * Some paths in order, with their rows. One behind a symbolic link, or among the {@link OtherFiles}, has no finding.
      *
      * @param stored the objects that the findings are about
+     * @param unreadable as in {@link OtherFiles}. They have no finding either
      */
-    record Batch(Map<String, Integer> rows, Map<String, Finding> findings, List<Dated> stored) {
+    record Batch(
+            Map<String, Integer> rows,
+            Map<String, Finding> findings,
+            List<Dated> stored,
+            Map<String, StoreException> unreadable) {
         List<Dated> dead() {
             return stored.stream()
                     .filter(file -> findings.get(file.name()) == Finding.DEAD)
@@ -109,10 +114,13 @@ final class ClaimedFiles {
         paths.forEach(path -> findings.put(path, absent()));
         stored.forEach(file ->
                 findings.put(file.name(), file.storedMillis().orElse(0) > latestMillis ? Finding.NEWER : Finding.DEAD));
-        if (hasPathsOfTokens) {
-            otherFilesAmong(stored).forEach(findings::remove);
+        if (!hasPathsOfTokens) {
+            return new Batch(rows, findings, stored, Map.of());
         }
-        return new Batch(rows, findings, stored);
+        OtherFiles others = otherFilesAmong(stored);
+        others.paths().forEach(findings::remove);
+        others.unreadable().keySet().forEach(findings::remove);
+        return new Batch(rows, findings, stored, others.unreadable());
     }
 
     /** The links that the table keeps to those of a batch that were imported, by their rows. */
@@ -126,15 +134,15 @@ final class ClaimedFiles {
         return spares;
     }
 
-    private Set<String> otherFilesAmong(List<Dated> stored) {
-        Set<String> others = IoClass.UPKEEP.call(() -> OtherFiles.among(
+    private OtherFiles otherFilesAmong(List<Dated> stored) {
+        OtherFiles others = IoClass.UPKEEP.call(() -> OtherFiles.among(
                 stored.stream().map(Dated::name).toList(),
                 dataFiles,
                 storage.resources().cores()));
-        if (!others.isEmpty()) {
+        if (!others.paths().isEmpty()) {
             LOG.warn(
                     "Vacuum leaves {} removed files in {}, since they are not Parquet data files.",
-                    others.size(),
+                    others.paths().size(),
                     dataFiles.location());
         }
         return others;

@@ -2,6 +2,8 @@ package dev.ledgerline.core.vacuum;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
@@ -9,24 +11,26 @@ import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Finds the files in a table's folder that are no table's data. A commit may name any path, so whoever has a token could
+ * The files in a table's folder that are no table's data. A commit may name any path, so whoever has a token could
  * otherwise have vacuum delete them.
+ *
+ * @param unreadable those that cannot be judged yet, with the store's refusals
  */
-final class OtherFiles {
+record OtherFiles(Set<String> paths, Map<String, StoreException> unreadable) {
     /** Parquet begins and ends with one of these. The second is for an encrypted footer. */
     private static final Set<String> MAGICS = Set.of("PAR1", "PARE");
 
     private static final int MAGIC_BYTES = 4;
 
-    private OtherFiles() {}
-
     /** Reads only those files whose names do not tell. */
-    static Set<String> among(List<String> paths, Store files, Cores cores) {
+    static OtherFiles among(List<String> paths, Store files, Cores cores) {
         Set<String> others = ConcurrentHashMap.newKeySet();
+        Map<String, StoreException> unreadable = new ConcurrentHashMap<>();
         List<String> unclear = new ArrayList<>();
         for (String path : paths) {
             // A file system may ignore letter case.
@@ -38,11 +42,19 @@ final class OtherFiles {
             }
         }
         cores.forEachBlocking(unclear.size(), i -> {
-            if (!isParquet(unclear.get(i), files)) {
-                others.add(unclear.get(i));
+            String path = unclear.get(i);
+            try {
+                if (!isParquet(path, files)) {
+                    others.add(path);
+                }
+            } catch (StoreException e) {
+                if (!e.isLasting()) {
+                    throw e;
+                }
+                unreadable.put(path, e);
             }
         });
-        return others;
+        return new OtherFiles(others, unreadable);
     }
 
     private static boolean isParquet(String path, Store files) {
@@ -53,8 +65,9 @@ final class OtherFiles {
                     && hasMagicAt(bytes - MAGIC_BYTES, path, files);
         } catch (CorruptException gone) {
             return false;
-        } catch (StoreException e) {
-            if (!e.isDenied()) {
+        } catch (LedgerlineException e) {
+            // That is how a store answers for a symbolic link.
+            if (e.code() != ErrorCode.FORBIDDEN) {
                 throw e;
             }
             return false;

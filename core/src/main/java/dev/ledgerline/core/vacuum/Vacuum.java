@@ -107,7 +107,7 @@ public final class Vacuum {
         private boolean isShortOfRoom;
         private long files;
 
-        /** The store's latest refusal to delete a file. It holds up no other file, and ends the pass. */
+        /** The store's latest refusal to read or delete a file. It holds up no other file, and ends the pass. */
         private final AtomicReference<@Nullable LedgerlineException> refusal = new AtomicReference<>();
 
         private final AtomicLong refusedBatches = new AtomicLong();
@@ -175,11 +175,16 @@ public final class Vacuum {
             return new VacuumReport(files, dryRun);
         }
 
+        private void noteRefusal(LedgerlineException latest) {
+            refusal.set(latest);
+            refusedBatches.incrementAndGet();
+        }
+
         private void requireNoRefusalSince(long refusedBefore) {
             if (refusedBatches.get() > refusedBefore) {
                 throw new LedgerlineException(
                         ErrorCode.FORBIDDEN,
-                        "The store refuses to delete some files. Vacuum went on past them, and tries them again next time. "
+                        "The store refuses to read or delete some files. Vacuum went on past them, and tries them again next time. "
                                 + Objects.requireNonNull(refusal.get()).detail());
             }
         }
@@ -220,6 +225,7 @@ public final class Vacuum {
                 removed.forEachBatch(dead, batch -> {
                     batch.rowsOf(Finding.DEAD).values().forEach(stored::add);
                     batch.rowsOf(Finding.NEWER).values().forEach(stored::add);
+                    batch.unreadable().keySet().stream().map(batch.rows()::get).forEach(stored::add);
                     removed.sparesOf(batch).keySet().forEach(stored::add);
                     batch.rowsOf(Finding.ABSENT).values().forEach(absent::add);
                 });
@@ -285,6 +291,7 @@ public final class Vacuum {
                 // No delete goes out for these, since it could only hit a new file.
                 report(List.copyOf(batch.rowsOf(Finding.ABSENT).keySet()));
                 putOff(List.copyOf(batch.rowsOf(Finding.NEWER).keySet()));
+                batch.unreadable().values().stream().findAny().ifPresent(this::noteRefusal);
             });
             return deletes;
         }
@@ -334,8 +341,7 @@ public final class Vacuum {
                         throw e;
                     }
                     refused.addAll(paths);
-                    refusal.set(e);
-                    refusedBatches.incrementAndGet();
+                    noteRefusal(e);
                 }
             });
             return unsettled;

@@ -2,10 +2,17 @@ package dev.ledgerline.core.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sender;
+import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +89,64 @@ class OtherFilesTest {
 
         assertThat(vacuumLater(false)).containsExactly(path);
         assertThat(cluster.hasDataFile(path)).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "write-token-can-have-files-deleted", failsWith = "the operator's own Parquet file")
+    void aStrangersParquetFileSurvivesBeingAddedAndRemoved() {
+        store("notes/rates.parquet", PARQUET);
+        cluster.clock.advance(Duration.ofDays(30));
+        addAndRemove("notes/rates.parquet");
+
+        vacuumLater(false);
+
+        assertThat(cluster.hasDataFile("notes/rates.parquet"))
+                .as("the operator's own Parquet file")
+                .isTrue();
+    }
+
+    @Test
+    void aSymbolicLinkStaysAndHoldsUpNoOtherFile() {
+        Cluster.Node vacuuming =
+                whoseReadsFail("link", new LedgerlineException(ErrorCode.FORBIDDEN, "It is a symbolic link."));
+        List<String> deleted = new ArrayList<>();
+
+        vacuuming.table().vacuum().run(false, deleted::add);
+
+        assertThat(deleted).containsExactly("a.parquet");
+        assertThat(cluster.hasDataFile("link")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400", "403"})
+    void anUnreadableFileHoldsUpNoOtherAndGoesOnceItCanBeRead(int status) {
+        IOException cause = new IOException("Status Code: " + status);
+        Cluster.Node vacuuming = whoseReadsFail(
+                "locked", StoreException.lasting("read", "locked", cause, ErrorCode.FORBIDDEN, "Enable the key."));
+
+        assertThatThrownBy(() -> vacuuming.table().vacuum().run(false, path -> {}))
+                .hasMessageContaining("Enable the key.");
+
+        assertThat(cluster.hasDataFile("a.parquet")).isFalse();
+        assertThat(cluster.hasDataFile("locked")).isTrue();
+        assertThat(vacuumLater(false)).contains("locked");
+        assertThat(cluster.hasDataFile("locked")).isFalse();
+    }
+
+    /** Starts once the removals of {@code path} and {@code a.parquet} have expired. */
+    private Cluster.Node whoseReadsFail(String path, LedgerlineException failure) {
+        for (String dead : List.of(path, "a.parquet")) {
+            store(dead, PARQUET);
+            addAndRemove(dead);
+        }
+        cluster.clock.advance(Duration.ofDays(2));
+        Cluster.Node started = cluster.start();
+        started.store.onEveryStep(step -> {
+            if (Kind.READ.of(cluster.dataFile(path)).test(step)) {
+                throw failure;
+            }
+        });
+        return started;
     }
 
     private void store(String path, String content) {
