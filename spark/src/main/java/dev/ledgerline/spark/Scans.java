@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ToPrettyString;
+import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -63,7 +64,11 @@ final class Scans {
                     : shown;
         }
         int shape = steps.stream().map(LogicalPlan::nodeName).toList().hashCode();
-        return new Look(Source.Way.DRIVER, table.version(), where(query, table), columns, hash(plan), shape, gave);
+        List<CollectMetrics> observed = Trees.nodes(plan, CollectMetrics.class);
+        int asked = isCollected || observed.isEmpty()
+                ? hash(plan)
+                : observed.stream().map(Scans::hash).toList().hashCode();
+        return new Look(Source.Way.DRIVER, table.version(), where(query, table), columns, asked, shape, gave);
     }
 
     private static boolean keepsEveryRow(LogicalPlan step) {
@@ -82,8 +87,13 @@ final class Scans {
                 LogicalPlan.class,
                 step -> step instanceof DataSourceV2Relation || step instanceof LogicalRDD
                         ? new LocalRelation(step.output(), Trees.seq(List.of()), false, Option.empty())
-                        : step));
+                        : unnamed(step)));
         return Objects.hash(tables, bare.semanticHash());
+    }
+
+    /** An observation serves one action, so a repeat has another. */
+    private static LogicalPlan unnamed(LogicalPlan step) {
+        return step instanceof CollectMetrics seen ? new CollectMetrics("", seen.metrics(), seen.child(), 0) : step;
     }
 
     private static List<PlanScan> of(QueryExecution query, TableRef table) {
