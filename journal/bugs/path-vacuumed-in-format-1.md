@@ -10,4 +10,4 @@ Open. Breaks the promise that such a path needs a file again.
 
 **Fix.** None built. Counting all paths of such a table as forgotten would also refuse new entries whose files come later or never, which is right today.
 
-**Test.** Only the tester's script.
+**Test.** `StoredTablesTest.aFileThatFormat1HasVacuumedIsKeptOut` is expected to fail.

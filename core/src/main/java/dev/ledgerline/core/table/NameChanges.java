@@ -294,7 +294,11 @@ final class NameChanges {
         if (reservation != null) {
             settle(reservation);
         }
+        return publishSettled(holder, next, version, highestVersion);
+    }
 
+    /** The same for a caller that has {@linkplain #settle settled} the holder's reservation, if it has one. */
+    CatalogRecord publishSettled(Holder holder, CatalogRecord next, @Nullable Long version, long highestVersion) {
         if (holder.table != null && holder.state != null && holder.state.identity() != null) {
             try {
                 holder.table.router().send(new Request.Seal(next, holder.liveId(), version, highestVersion));
@@ -321,7 +325,7 @@ final class NameChanges {
     }
 
     /** Afterwards the rename has its record under the new name, or can never take effect. */
-    private void settle(Rename rename) {
+    void settle(Rename rename) {
         attempt(rename.from(), source -> {
             if (source.table != null && source.nextNumber() == rename.fromNumber()) {
                 if (source.damage != null) {

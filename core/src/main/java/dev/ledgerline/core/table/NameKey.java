@@ -44,9 +44,22 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
         return decision == null || decision.number() == null ? null : ownRecord(decision.number());
     }
 
-    private @Nullable CatalogRecord ownRecord(long number) {
-        CatalogRecord record = catalog.read(name, number);
-        return record != null && record.key().equals(hash) ? record : null;
+    private @Nullable CatalogRecord ownRecord(long decided) {
+        CatalogRecord record = turnFrom(decided).record;
+        return isOthers(record) ? null : record;
+    }
+
+    /** The only number as which the request may take effect, and its record if there is one yet. */
+    private record Turn(long number, @Nullable CatalogRecord record) {}
+
+    /** Others' reservations leave the name free, and are passed. Records never change, so all copies pass the same. */
+    private Turn turnFrom(long decided) {
+        for (long number = decided; ; number++) {
+            CatalogRecord record = catalog.read(name, number);
+            if (record == null || record.reservation() == null || !isOthers(record)) {
+                return new Turn(number, record);
+            }
+        }
     }
 
     /**
@@ -79,10 +92,14 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
             throw conflict.get();
         }
         Long decided = (isRepeatable ? decisions.decide(attempt, proposed) : proposed).number();
-        if (decided == null || (decided == number && hasPassed) || ((decided != number || !isMet) && isLost(decided))) {
+        if (decided == null || (decided == number && hasPassed)) {
             throw conflict.get();
         }
-        return decided == number && isMet && reserve(number);
+        Turn turn = decided == number && isMet ? new Turn(number, null) : turnFrom(decided);
+        if (isOthers(turn.record)) {
+            throw conflict.get();
+        }
+        return turn.number == number && isMet && reserve(decided);
     }
 
     /**
@@ -159,7 +176,10 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
     }
 
     private boolean isLost(long number) {
-        CatalogRecord record = catalog.read(name, number);
+        return isOthers(catalog.read(name, number));
+    }
+
+    private boolean isOthers(@Nullable CatalogRecord record) {
         return record != null && !record.key().equals(hash);
     }
 }

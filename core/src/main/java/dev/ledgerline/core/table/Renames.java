@@ -71,8 +71,8 @@ record Renames(NameChanges names, Catalog catalog) {
                         key.name(),
                         target.nextNumber() + 1,
                         Objects.requireNonNull(source.placement()),
-                        state.slot());
-                made = names.publish(
+                        slotAfterSettling(target.record(), source, state));
+                made = names.publishSettled(
                         target,
                         CatalogRecord.reserving(target.record(), rename, state.id(), key.hash()),
                         null,
@@ -80,5 +80,20 @@ record Renames(NameChanges names, Catalog catalog) {
             }
             return made.key().equals(key.hash()) ? made.rename() : null;
         });
+    }
+
+    /** Cancelling an earlier rename of the same table would void this one too, unless it has seen that slot. */
+    private long slotAfterSettling(@Nullable CatalogRecord target, CatalogRecord source, TableState state) {
+        Rename earlier = target == null ? null : target.reservation();
+        if (earlier == null) {
+            return state.slot();
+        }
+        names.settle(earlier);
+        return names.attempt(
+                        source.name(),
+                        now -> now.nextNumber() == source.number() + 1
+                                ? Objects.requireNonNullElse(now.state(), state)
+                                : state)
+                .slot();
     }
 }

@@ -4,9 +4,11 @@ import static dev.ledgerline.core.format.SampleHistory.NEWEST;
 import static dev.ledgerline.core.format.SampleHistory.OLDEST;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
@@ -170,6 +172,16 @@ class StoredTablesTest {
                             .isEqualTo(Envelope.SLOT
                                     .read(store, "t/_ledgerline/" + TableFixture.firstTermSlot(0), Slot.class)
                                     .term()));
+        }
+    }
+
+    @Test
+    @KnownBug(value = "path-vacuumed-in-format-1", failsWith = "the refusal of a path without a file")
+    void aFileThatFormat1HasVacuumedIsKeptOut() {
+        try (SampleTable sample = SampleTable.open(SampleTable.unzip(Path.of("src/test/resources/formats/1.zip")))) {
+            assertThat(catchThrowable(() -> sample.add(SampleTable.VACUUMED_FILE)))
+                    .as("the refusal of a path without a file")
+                    .isNotNull();
         }
     }
 

@@ -132,6 +132,34 @@ class RenameTest {
                 });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadRenamesLateReservationRefusesNoRequestForTheName(boolean isCreate) {
+        Act take = node -> {
+            if (isCreate) {
+                node.ledger.create(NEW, Cluster.DEFINITION, "k");
+            } else {
+                node.table().renameTo(NEW, "k");
+            }
+        };
+        Node node = cluster.start();
+        Node dying = cluster.start();
+        dying.store.crashAt(0, Kind.CREATE.of(Catalog.nameOf(NEW, 0) + "-copy"));
+        AtomicReference<@Nullable ErrorCode> death = new AtomicReference<>();
+        node.store.at(
+                0,
+                Kind.CREATE.of(Catalog.nameOf(NEW, 0)),
+                () -> death.set(failureOf(() -> dying.table().renameTo(NEW, null))));
+
+        take.on(node);
+
+        assertThat(death).hasValue(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(holders(node)).containsExactly(isCreate ? NAME : NEW);
+        node.ledger.table(NEW).drop();
+        take.on(cluster.start());
+        assertThat(node.ledger.tables()).as("after the repeat").doesNotContain(NEW);
+    }
+
     @Test
     void aRenameThatLostItsNewNameKeepsItsConflictOnceItsTableHasGone() {
         atEachStep(
