@@ -21,6 +21,9 @@ Ledgerline's clients send a key. Others should too, or abandon the merge before 
 - Another code than `conflict` would make the promise true in name. The copy would still land, and the API's codes are stable.
 - Logging each early refusal, and refusing all requests that arrived before it, breaks workers that each commit after their own result: the last could be refused for another's early try.
 
+**Second reading.** An independent model tester agrees that no server can stop the copy while the API takes commits without a key. The promise itself could be kept, by demanding
+a key or by another code for this refusal. So the bug stays open for the sake of existing programs, not because no fix exists.
+
 **Test.** `OneOutcomeTest.anEarlyCommitOfAMergeLeavesNoCallThatCouldLandLater`. `norDoesACopyThatReachesItsCoordinatorAfterTheLastResult` is expected to fail.
 
 **Cost.** One more listing for a commit without a key that goes straight to the sequencer.
