@@ -171,6 +171,29 @@ class ChangedTablesExportTest {
         assertThat(workspace.notices()).singleElement().asString().contains("my data", "use_pyarrow");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"kg", "box.kg"})
+    void aNanThatAFooterLeavesOutIsRefused(String field) throws Exception {
+        addArrowFileWithNanIn(field);
+
+        assertThatThrownBy(this::export).hasMessageContainingAll(field + ".parquet", "NaN in '" + field + "'");
+    }
+
+    @Test
+    void aFileWithoutNanIsExported() throws Exception {
+        addArrowFileWithNanIn("nothing");
+
+        assertThat(Delta.read(export()).where("kg > 1").count()).isOne();
+    }
+
+    private void addArrowFileWithNanIn(String field) throws Exception {
+        Field kg = Field.of("kg", DataType.Primitive.DOUBLE);
+        create(ID, kg, Field.of("box", new DataType.Struct(List.of(kg))));
+        Path file = workspace.tableFolder().resolve(field + ".parquet");
+        Programs.withDeltaRs("write_nan.py", file);
+        commit(Map.of("path", field + ".parquet", "size", file.toFile().length()));
+    }
+
     private void addWidenedDecimal(int digits) {
         create(ID, Field.of("kg", new DataType.Decimal(digits, 2)));
         add("a", "1L AS id, CAST(500 AS DECIMAL(" + digits + ", 2)) AS kg", Map.of());
@@ -207,6 +230,10 @@ class ChangedTablesExportTest {
         if (deletedRows.length > 0) {
             add.put("deletionVector", DeletedRows.toVector(RoaringBitmap.bitmapOf(deletedRows)));
         }
+        commit(add);
+    }
+
+    private void commit(Map<String, Object> add) {
         byte[] line = (new String(Json.toBytes(Map.of("add", add)), UTF_8) + "\n").getBytes(UTF_8);
         workspace.withLedger(ledger -> {
             Table table = ledger.table(Workspace.TABLE);

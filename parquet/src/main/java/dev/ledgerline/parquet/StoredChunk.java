@@ -38,6 +38,20 @@ public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, Colum
         return metadata.getNum_values() == nulls() && !hasBoundedNulls(metadata);
     }
 
+    /** Whether it has a floating-point number as its maximum, and no count of NaN. */
+    public boolean mayHideNan() {
+        byte[] maximum = bound(true);
+        if (maximum == null || nans >= 0) {
+            return false;
+        }
+        ByteBuffer bytes = ByteBuffer.wrap(maximum).order(LITTLE_ENDIAN);
+        return switch (metadata.getType()) {
+            case FLOAT -> maximum.length == Float.BYTES && !Float.isNaN(bytes.getFloat());
+            case DOUBLE -> maximum.length == Double.BYTES && !Double.isNaN(bytes.getDouble());
+            default -> false;
+        };
+    }
+
     /** Whether a chunk is said to hold only nulls, and yet has bounds. Polars counts each null once for every page. */
     private static boolean hasBoundedNulls(ColumnMetaData chunk) {
         return countsOnlyNulls(chunk) && hasBounds(chunk);

@@ -54,6 +54,7 @@ final class ReaderCheck {
     private final Hazards hazards;
     private final Int96Pages int96;
     private final Map<String, Leaf> answered;
+    private final Map<List<String>, Leaf> floating;
     private final Set<String> comparedColumns;
     private final List<Field> partitionColumns;
     private final List<ValueCodec> codecs;
@@ -79,6 +80,8 @@ final class ReaderCheck {
         hazards = new Hazards(table);
         partitionColumns = table.partitionColumns();
         comparedColumns = new HashSet<>(answered.keySet());
+        floating = HiddenNans.floatingLeaves(table);
+        floating.keySet().forEach(path -> comparedColumns.add(path.get(0)));
         partitionColumns.forEach(column -> comparedColumns.add(column.physicalName()));
         codecs = partitionColumns.stream()
                 .map(column -> ValueCodec.of(column.type()))
@@ -109,7 +112,9 @@ final class ReaderCheck {
                     folderOf(files, row),
                     files.paths().text(row));
             StoredPartitions stored = new StoredPartitions(table, i -> partitionValues(files, i), row, pages);
-            StoredFooter footer = footerOf(files, row, comparedColumns, bounds.andThen(stored));
+            HiddenNans nans = new HiddenNans(floating, files, row);
+            StoredFooter footer =
+                    footerOf(files, row, comparedColumns, bounds.andThen(stored).andThen(nans));
             List<Hazard> found =
                     footer == null ? List.of() : stored.addedTo(hazards.standing(hazards.of(footer), files, row));
             requireNoHazard(
@@ -119,6 +124,9 @@ final class ReaderCheck {
                                     found, table, footer, pages, files.sizes().get(row)),
                     files,
                     row);
+            if (footer != null) {
+                requireNoHiddenNan(nans, files, row);
+            }
             boolean hasVector = RowBatch.hasVector((int) files.flags().get(row));
             if (hasVector) {
                 hasVectors = true;
@@ -168,6 +176,15 @@ final class ReaderCheck {
                         .formatted(locationOf(files, row), hazard.problem(), Hazards.REMEDY));
             }
         }
+    }
+
+    private void requireNoHiddenNan(HiddenNans nans, RowBatch files, int row) {
+        nans.find(() -> new ParquetInput(folderOf(files, row), files.paths().text(row)))
+                .ifPresent(leaf -> {
+                    throw LedgerlineException.badRequest(
+                            "%s has a NaN in '%s' that its footer's bounds leave out, so Delta Lake's readers may miss that row. %s"
+                                    .formatted(locationOf(files, row), leaf.name(), Hazards.REMEDY));
+                });
     }
 
     private boolean valuesRuleOut(Hazard hazard, RowBatch files, int row) {
