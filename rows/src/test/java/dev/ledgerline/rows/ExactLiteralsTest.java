@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.MergeClauses;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -185,6 +186,30 @@ class ExactLiteralsTest {
                 "half < 0.50000001 AND id / 1 < 1" + "0".repeat(50),
                 "tenth * 1e0 > 1e-1 AND tenth::DOUBLE > 1e-1 AND tenth > 1e-1::DOUBLE");
         assertThat(delete("tenth NOT IN (1e-05, 0.1)").matchedRows()).isZero();
+    }
+
+    @Test
+    void aNumberThatAlsoMeetsAWiderColumnDoesNotBecomeAFloat() {
+        assertAllHold(
+                "id / 20 = coalesce(nullif(half, half), 1e-1)",
+                "id / 20 = coalesce(nullif(half, half), nullif(tenth, tenth), 1e-1)",
+                "id / 20 >= CASE WHEN id = 9 THEN half ELSE 1e-1 END",
+                "id + 99999999 > CASE WHEN id = 9 THEN half ELSE 1e8 END",
+                "id + 99999999 NOT BETWEEN half AND 1e8",
+                "EXISTS (WITH p AS (SELECT 0.1 AS x) FROM p WHERE id / 20 = x AND tenth = x AND half < 0.50000001)");
+    }
+
+    @Test
+    void anExponentSpellsAFloatInNullif() {
+        assertAllHold("nullif(tenth, 1e-1) IS NULL");
+    }
+
+    @Test
+    @KnownBug(value = "exponent-in-a-joined-query", failsWith = "joins a float to its spelling")
+    void anExponentSpellsAFloatInAJoin() {
+        assertThat(select("EXISTS (FROM target JOIN (SELECT 1e-1 AS tenth) USING (tenth))"))
+                .as("joins a float to its spelling")
+                .isNotEmpty();
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.query.BoundCast.Role;
 import dev.ledgerline.rows.query.Syntax.Edits;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -94,7 +95,7 @@ final class FloatingNumbers {
         bind(engine, asDecimals.applyTo(tree)).ifPresent(original -> {
             FloatingNumbers numbers = new FloatingNumbers(engine, tree, asDecimals, original);
             numbers.trialsOf(isDoubtful)
-                    .filter(trial -> numbers.meetsFloat(trial.binding))
+                    .filter(trial -> numbers.meetsFloat(trial.binding) && !numbers.needsItsDouble(trial))
                     .flatMap(trial -> trial.group.stream().filter(isDoubtful))
                     .forEach(numeral ->
                             plainSpelling(numeral).ifPresent(text -> edits.put(numeral.node(), syntax.inside(text))));
@@ -129,6 +130,7 @@ final class FloatingNumbers {
             // One double would make doubles of the numbers beside it, and 0.1 of another value.
             trialsOf(Numeral::needsItsFloat)
                     .filter(trial -> meetsFloat(trial.binding) && (isHarmless(trial.binding) || isOperand(trial)))
+                    .filter(trial -> !meetsDoubleToo(trial))
                     .forEach(trial -> trial.group.forEach(this::spell));
         }
         return edits;
@@ -222,6 +224,35 @@ final class FloatingNumbers {
         return gain(trial, NARROWS) < 0 || gain(trial, WIDENS_FLOAT) > 0;
     }
 
+    /** Whether the numbers, if they were floats, would be widened again for a double. */
+    private boolean meetsDoubleToo(Trial trial) {
+        return bindAsFloats(trial.group)
+                .filter(floats -> gain(floats, WIDENS_FLOAT) > 0)
+                .isPresent();
+    }
+
+    /** Whether floats in the place of these doubles would be widened again, or would round a column for no gain. */
+    private boolean needsItsDouble(Trial trial) {
+        Predicate<BoundCast> harms = trial.group.stream().allMatch(Numeral::isExactlyAFloat)
+                ? WIDENS_FLOAT.or(NARROWS.and(BoundCast::readsColumn))
+                : WIDENS_FLOAT;
+        List<String> asDoubles = operandsOf(trial.binding, harms);
+        List<String> asFloats = bindAsFloats(trial.group)
+                .map(floats -> operandsOf(floats, harms))
+                .orElse(List.of());
+        return asFloats.stream()
+                .distinct()
+                .anyMatch(kind -> Collections.frequency(asFloats, kind) > Collections.frequency(asDoubles, kind));
+    }
+
+    /** The kind of expression that each such cast takes. */
+    private static List<String> operandsOf(Binding binding, Predicate<BoundCast> casts) {
+        return binding.casts.stream()
+                .filter(casts)
+                .map(cast -> cast.operand().path("type").asText() + " " + cast.to())
+                .toList();
+    }
+
     /** Whether the numbers themselves were cast to floats, so that whatever is widened with them was a float too. */
     private boolean isOperand(Trial trial) {
         BigDecimal first = trial.group.get(0).value();
@@ -245,8 +276,16 @@ final class FloatingNumbers {
     }
 
     private Optional<Binding> bindAsDoubles(List<JsonNode> expressions) {
+        return bindInside(MARK + "(operand::DOUBLE)", expressions);
+    }
+
+    private Optional<Binding> bindAsFloats(List<Numeral> group) {
+        return bindInside("operand::FLOAT", group.stream().map(Numeral::node).toList());
+    }
+
+    private Optional<Binding> bindInside(String template, List<JsonNode> expressions) {
         Edits trial = new Edits().putAll(standIns);
-        expressions.forEach(expression -> trial.put(expression, syntax.inside(MARK + "(operand::DOUBLE)")));
+        expressions.forEach(expression -> trial.put(expression, syntax.inside(template)));
         return bind(engine, trial.applyTo(tree));
     }
 

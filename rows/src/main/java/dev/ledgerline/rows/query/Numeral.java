@@ -44,7 +44,7 @@ record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
             String name = expression
                     .path("function_name")
                     .asText(expression.path("type").asText());
-            if (name.matches("COMPARE_.*|.*contains")
+            if (name.matches("COMPARE_.*|.*contains|nullif")
                     || expression.path("subquery_type").asText().equals("ANY")) {
                 return true;
             } else if (!name.matches(
@@ -61,7 +61,11 @@ record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
 
     /** Whether it spells a float that is another number, so that it must not be widened. */
     boolean needsItsFloat() {
-        return !isDouble() && spellsAFloat(value) && Float.parseFloat(value.toString()) != nearest();
+        return !isDouble() && spellsAFloat(value) && !isExactlyAFloat();
+    }
+
+    boolean isExactlyAFloat() {
+        return Float.parseFloat(value.toString()) == nearest();
     }
 
     boolean isInStatedCast() {

@@ -147,7 +147,7 @@ final class CsvFile extends TextFile {
         /** What {@code ""} stands for. A writer that quotes everything quotes missing values too. */
         private final Cells.Blank quotedBlank;
 
-        private @Nullable Set<Long> linesOfTotals;
+        private TotalRows.@Nullable Lines linesOfTotals;
 
         /** @param rows at the header */
         Body(CsvReader rows, Cells cells) throws IOException {
@@ -260,15 +260,20 @@ final class CsvFile extends TextFile {
                 try (CsvReader all = open(separator(), layout().isPadded())) {
                     linesOfTotals = TotalRows.linesIn(all, headerLine);
                 } catch (BadValue reportedWithItsLineLater) {
-                    linesOfTotals = Set.of();
+                    linesOfTotals = new TotalRows.Lines(Set.of(), Set.of());
                 }
             }
-            if (chosen == Doubtful.REFUSE && linesOfTotals.contains(line)) {
+            if (chosen == Doubtful.REFUSE && linesOfTotals.all().contains(line)) {
                 throw BadValue.of(
                         String.valueOf(row.get(label)),
                         "seems to sum up the rows above it. Pass --total-rows skip, or --total-rows keep if the row is data.");
             }
-            return linesOfTotals.contains(line);
+            if (linesOfTotals.unsure().contains(line)) {
+                throw BadValue.of(
+                        String.valueOf(row.get(label)),
+                        "may be data, since only some of its numbers are sums. Remove the file's totals, and pass --total-rows keep.");
+            }
+            return linesOfTotals.all().contains(line);
         }
 
         private int[] columns(List<@Nullable String> names) {

@@ -100,7 +100,7 @@ final class TextLoader implements Cells {
                     LOG.warn("{}: title rows skipped above the header: {}", file.path, file.titleRows);
                 }
                 if (file.skippedRows > 0) {
-                    LOG.warn("{}: empty rows and repeated headers skipped: {}", file.path, file.skippedRows);
+                    LOG.warn("{}: empty rows, totals and repeated headers skipped: {}", file.path, file.skippedRows);
                 }
                 rows = loader.rows;
                 columnsSeen.accept(

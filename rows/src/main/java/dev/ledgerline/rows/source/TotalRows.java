@@ -17,6 +17,7 @@ final class TotalRows {
             + "|(gesamt|zwischen)?(summe|ergebnis)|(ins)?gesamt|i alt)( [^,\\n]{0,40})?:?\\z)";
 
     private static final Pattern LABELLED = Pattern.compile(LABEL);
+    private static final Pattern ONE_WORD = Pattern.compile("(?i)((sub|grand) )?\\S+");
     private static final Pattern NUMBER = Pattern.compile("-?(\\d{1,40}\\.?|\\.\\d)\\d{0,40}");
     private static final Pattern ORNAMENT = Pattern.compile("[\\s\\p{Z}\\p{Sc}'+]");
 
@@ -35,6 +36,9 @@ final class TotalRows {
                     && value.subtract(above.value).abs().compareTo(slack.add(above.slack)) <= 0;
         }
     }
+
+    /** @param unsure those with a label such as "Dim Sum" and a number that is no sum, unless a later total omits them */
+    record Lines(Set<Long> all, Set<Long> unsure) {}
 
     private TotalRows() {}
 
@@ -61,14 +65,24 @@ final class TotalRows {
     }
 
     /** The lines of all such rows below the header's. */
-    static Set<Long> linesIn(CsvReader rows, long headerLine) throws IOException {
-        Set<Long> lines = new HashSet<>();
+    static Lines linesIn(CsvReader rows, long headerLine) throws IOException {
+        Lines lines = new Lines(new HashSet<>(), new HashSet<>());
         Map<Reading, Sum> ofAll = new HashMap<>();
         Map<Reading, Sum> sinceLastTotal = new HashMap<>();
         while (rows.next()) {
             Map<Reading, Sum> numbers = rows.line() > headerLine ? numbersIn(rows.cells()) : Map.of();
-            if (labelIn(rows.cells()) >= 0 && (holdsOneOf(ofAll, numbers) || holdsOneOf(sinceLastTotal, numbers))) {
-                lines.add(rows.line());
+            int label = labelIn(rows.cells());
+            if (label >= 0 && (holdsOneOf(ofAll, numbers) || holdsOneOf(sinceLastTotal, numbers))) {
+                lines.all.add(rows.line());
+                if (holdsOneOf(ofAll, numbers)) {
+                    // This sum leaves them out, so they were totals.
+                    lines.unsure.clear();
+                }
+                if (!ONE_WORD.matcher(String.valueOf(rows.cells().get(label))).matches()
+                        && !holdsOnly(ofAll, numbers)
+                        && !holdsOnly(sinceLastTotal, numbers)) {
+                    lines.unsure.add(rows.line());
+                }
                 sinceLastTotal.clear();
             } else {
                 numbers.forEach((reading, number) -> {
@@ -82,6 +96,15 @@ final class TotalRows {
 
     private static boolean holdsOneOf(Map<Reading, Sum> sums, Map<Reading, Sum> numbers) {
         return numbers.entrySet().stream().anyMatch(number -> number.getValue().matches(sums.get(number.getKey())));
+    }
+
+    private static boolean holdsOnly(Map<Reading, Sum> sums, Map<Reading, Sum> numbers) {
+        Map<Integer, Boolean> isSum = new HashMap<>();
+        numbers.forEach((reading, number) -> isSum.merge(
+                reading.column,
+                number.matches(sums.get(reading)) || number.equals(sums.get(reading)),
+                Boolean::logicalOr));
+        return !isSum.containsValue(false);
     }
 
     private static Map<Reading, Sum> numbersIn(List<@Nullable String> row) {

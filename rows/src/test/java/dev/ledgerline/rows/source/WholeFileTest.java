@@ -364,6 +364,7 @@ class WholeFileTest {
                 "a,b,c~x,1.5,~y,2.25,~Total,3.75,",
                 "a;b;c~x;1.200,5;1~y;-0,25;2~Summe:;1.200,25;~~",
                 "a,b,c~x,0.33,~y,0.33,~Grand total,0.67,",
+                "a,b,c~x,1,7~x Total,1,1~y,4,9~y Total,4,1~Grand total,5,2",
                 "c,a,b~1,x,1~2,y,4~,TOTAL,5",
                 "a,b,c~x,1,~x Total,1,~y,4,~y Total,4,~Total (2 rows),5,"
             })
@@ -387,6 +388,14 @@ class WholeFileTest {
     void aRowThatIsOnlyNamedTotalIsData(String text) throws IOException {
         assertThat(read("a string; b long; c string", file(text), TextOptions.DEFAULTS))
                 .hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"a,b,c~Tea,3,2~Dim Sum,8.5,2~Rice,2,1~Total,13.5,5", "a,b,c~Up,8,1~Jaws,8,2~Total Recall,7,3"})
+    void aRowThatMayHoldASumByChanceIsNotSkipped(String text) {
+        assertThatThrownBy(() -> read("a string; b double; c long", file(text), doubtful(Doubtful.SKIP)))
+                .hasMessageContainingAll("may be data", "--total-rows keep");
     }
 
     private static TextOptions doubtful(Doubtful action) {
