@@ -746,6 +746,13 @@ class PyIcebergTest(unittest.TestCase):
 
         self.assertEqual(table.load().scan().count(), 5)
 
+    @known_bug("pyiceberg-misses-hidden-nans", AssertionError, "the row with NaN is missed")
+    def test_not_equal_finds_a_nan_that_the_footer_leaves_out(self) -> None:
+        table = Fixture({"id": "long", "kg": "double"}, [])
+        table.add(pa.table({"id": [1, 2], "kg": [1.0, float("nan")]}))
+
+        self.assertEqual(table.load().scan("kg != 1").to_arrow()["id"].to_pylist(), [2], "the row with NaN is missed")
+
     @known_bug("pyiceberg-extra-column", ValueError, "Could not find field with name: extra")
     def test_a_column_that_the_table_lacks_is_ignored(self) -> None:
         table = Fixture({"id": "long"}, [])
