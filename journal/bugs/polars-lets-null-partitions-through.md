@@ -12,4 +12,4 @@ Fixed. Broke D8.
 
 **Test.** `MisleadingFilesTest.polarsIsKeptFromANullPartitionWhichItsFiltersLetThrough`.
 
-**Cost.** Polars and delta-rs's Arrow reader cannot open such an export, even without a filter. Spark, Kernel and delta-rs's `QueryBuilder` can.
+**Cost.** Polars and delta-rs's Arrow reader cannot open such an export, even without a filter. Spark, Kernel and delta-rs's `QueryBuilder` can. delta-rs cannot write to it either.

@@ -20,7 +20,7 @@ and those that it has filled anew from such sources alone.
 **Test.** `CopiesTest`. `TwinJobsTest.aCopyInFilesUndoesABadLoad` made the very calls of this bug on purpose. It now expects `conflict`, and then its old result with `readVersion = none`.
 
 **Cost.** An application that has read a table, and overwrites it after another's write from unrelated rows that were stored after that read, must say `readVersion = none`. In a remote store, files count as 15 minutes newer than their dates.
-A driver's clock that is ahead can hide a copy that another program has moved. Time travel makes one more request.
+Files' dates can hide a copy that Spark did not write there: on a mounted disk whose clock is behind the driver's, or in a remote store if a file was rewritten after Spark had listed it. Neither is tested. Time travel makes one more request.
 
 **What stays open.** Only a stated `readVersion` guards a copy that another application or program made. `CopiesTest.aCopyByAnotherProgramUndoesNoAppendUnasked` is expected to fail.
 Such a job has the same files, plan and log as a first load from a supplier's files. Two ways were worked out and dropped. Refusing files that are older than the target's last commit stops nearly every load of a table that has appenders.

@@ -133,9 +133,9 @@ final class LedgerlineTable
         return ref.at(Math.max(ref.version(), newestAtLoad));
     }
 
-    /** No earlier than its version was made. */
+    /** No earlier than its version was made, by the driver's clock. */
     Instant committedAt() {
-        return committedAt;
+        return committedAt.plus(ref.cluster().client().clockLead());
     }
 
     Instant loadedAt() {

@@ -366,12 +366,15 @@ final class Provenance extends SparkListener {
         List<Source.Stored> from = Source.Stored.among(sources);
         boolean isOfPlacesAlone =
                 destination.isReplaced() && sources.stream().noneMatch(Source.Untraced.class::isInstance);
+        TableMemory written = memories.get(destination.place());
+        var filling =
+                new UnrelatedPlaces.Filling(beganMillis(end), end.time(), written == null ? -1 : written.lastOwn());
         memories.forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
                 boolean isUnrelated = isOfPlacesAlone
                         && !from.contains(table)
                         && Trees.leaves(write).stream().allMatch(memory.unrelated()::cover);
-                memory.unrelated().written(destination.place(), isUnrelated, end.time());
+                memory.unrelated().written(destination.place(), isUnrelated, filling);
                 memory.copies().passedOn(from, destination);
             }
         });

@@ -9,8 +9,21 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 final class UnrelatedPlaces {
     private static final int MOST_KEPT = 1000;
 
-    /** When the application had filled each of them anew, from such places alone. */
-    private final Map<Source.Stored, Long> filledMillis = new LinkedHashMap<>();
+    /**
+     * A write of the application.
+     *
+     * @param version the one that it made, if it wrote to a table
+     */
+    record Filling(long beganMillis, long endedMillis, long version) {
+        /** An older file has been moved there. */
+        boolean madeAllOf(LogicalPlan leaf) {
+            return Places.isTableAt(version, leaf)
+                    || (Places.firstWritten(leaf) >= beganMillis && Places.lastWritten(leaf) <= endedMillis);
+        }
+    }
+
+    /** Those that the application has filled anew, from such places alone. */
+    private final Map<Source.Stored, Filling> filled = new LinkedHashMap<>();
 
     private long firstReadMillis = Long.MAX_VALUE;
 
@@ -19,13 +32,13 @@ final class UnrelatedPlaces {
         firstReadMillis = Math.min(firstReadMillis, millis);
     }
 
-    synchronized void written(Source.Stored place, boolean isUnrelated, long millis) {
-        filledMillis.remove(place);
+    synchronized void written(Source.Stored place, boolean isUnrelated, Filling write) {
+        filled.remove(place);
         if (isUnrelated) {
-            filledMillis.put(place, millis);
+            filled.put(place, write);
         }
-        if (filledMillis.size() > MOST_KEPT) {
-            filledMillis.remove(filledMillis.keySet().iterator().next());
+        if (filled.size() > MOST_KEPT) {
+            filled.remove(filled.keySet().iterator().next());
         }
     }
 
@@ -36,6 +49,7 @@ final class UnrelatedPlaces {
         return !Provenance.isRdd(leaf)
                 && places.stream()
                         .allMatch(place -> written < firstReadMillis
-                                || (!Places.isTimeTravel(leaf) && written <= filledMillis.getOrDefault(place, 0L)));
+                                || (filled.containsKey(place)
+                                        && filled.get(place).madeAllOf(leaf)));
     }
 }

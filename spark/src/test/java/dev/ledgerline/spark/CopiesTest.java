@@ -7,10 +7,17 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.TimeHeaders;
 import java.io.File;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.Dataset;
@@ -97,6 +104,55 @@ class CopiesTest extends OnSpark {
                         + ") s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE"));
         sql("INSERT INTO " + table + " SELECT * FROM " + moved);
         runOnceItSaysThatItsRowsArePlainValues(table, () -> overwriteFrom(moved));
+    }
+
+    @Test
+    void soMayThoseInAFolderThatTheJobHasSinceFilledWithOtherRows() throws Exception {
+        copyTo("kept");
+        String load = write(spark.sql("SELECT 9 id, 'z' part"), "load");
+        for (File file : FileUtils.listFiles(folder.resolve("kept").toFile(), new String[] {"parquet"}, false)) {
+            Files.move(file.toPath(), folder.resolve("load").resolve(file.getName()));
+        }
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> overwriteFrom(load));
+    }
+
+    @Test
+    void soMayOneThatWasRewrittenAfterSparkHadListedIt() throws Exception {
+        Path file = Files.writeString(folder.resolve("load.csv"), "9,z\n");
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(60)));
+        spark.read().schema("id INT, part STRING").csv(file.toString()).createOrReplaceTempView("listed");
+        Files.writeString(file, number("SELECT max(id) FROM " + table) + ",a\n");
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> overwriteFrom("listed"));
+    }
+
+    @Test
+    void aTableIsNoOlderForADriverWhoseClockIsAhead() throws Exception {
+        Duration lead = Duration.ofHours(1);
+        HttpServer coordinator = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        coordinator.createContext("/", exchange -> {
+            try (exchange) {
+                long now = Instant.now().minus(lead).toEpochMilli();
+                exchange.getResponseHeaders().add(TimeHeaders.TIME, Long.toString(now));
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        coordinator.start();
+        Cluster cluster =
+                new Cluster("http://127.0.0.1:" + coordinator.getAddress().getPort(), "of this test");
+        try (var client = cluster.client()) {
+            client.awaitHealthy();
+            var info = Jobs.clientOf(table).describe();
+
+            assertThat(new LedgerlineTable(cluster, "staged", info, LedgerlineTable.Purpose.TIME_TRAVEL).committedAt())
+                    .isAfterOrEqualTo(info.time().plus(lead));
+        } finally {
+            coordinator.stop(0);
+        }
     }
 
     @Test

@@ -67,6 +67,9 @@ public final class Recoveries {
         if (request.replace() && request.discard() == null) {
             ifSound(() -> ledger.table(name).describeWithMarks(At.newest())).ifPresent(this::requireNoSink);
         }
+        if (last != null && last.placement() == null) {
+            ledger.requireNoSinkUnderFormerName(name);
+        }
         for (String folder : root.folders("")) {
             String id = folder.substring(Math.max(0, folder.length() - 16));
             if (ID.matcher(id).matches()

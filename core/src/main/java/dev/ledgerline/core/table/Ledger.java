@@ -152,6 +152,11 @@ public final class Ledger implements AutoCloseable {
         names.bind(names.keyOf(requireName(name), "bind", key), expected, placement, tableId, highestOldVersion);
     }
 
+    /** Conflicts if a rename has freed the name, but Kafka Connect still commits under it. */
+    public void requireNoSinkUnderFormerName(String name) {
+        names.requireNoSinkUnderFormerName(requireName(name));
+    }
+
     /** A handle for a drop or a rename, whose refusal must last even if the name has never been used. */
     public Table tableToEnd(String name, @Nullable String id) {
         return new Table(requireName(name), id, null, finder, names);

@@ -26,6 +26,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -387,8 +388,19 @@ final class NameChanges {
         if (holder.isTaken()) {
             return exists(holder);
         }
-        FormerNames.Found renamed =
-                holder.record == null ? null : FormerNames.follow(catalog, name).orElse(null);
+        return holder.record == null ? null : sinkInTheWayOf(id, name);
+    }
+
+    /** See {@link Ledger#requireNoSinkUnderFormerName}. */
+    void requireNoSinkUnderFormerName(String name) {
+        Optional<LedgerlineException> obstacle = attempt(name, holder -> Optional.ofNullable(sinkInTheWayOf("", name)));
+        if (obstacle.isPresent()) {
+            throw obstacle.get();
+        }
+    }
+
+    private @Nullable LedgerlineException sinkInTheWayOf(String id, String name) {
+        FormerNames.Found renamed = FormerNames.follow(catalog, name).orElse(null);
         if (renamed == null
                 || renamed.name().equals(name)
                 || id.equals(renamed.tableId())

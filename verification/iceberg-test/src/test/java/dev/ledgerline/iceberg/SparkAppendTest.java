@@ -201,6 +201,8 @@ class SparkAppendTest extends StockSpark {
 
         assertThatThrownBy(() -> create("sunk", PLAIN, "")).hasMessageContaining("Kafka Connect");
         assertThatThrownBy(() -> client.table("waiting").renameTo("sunk")).hasMessageContaining("Kafka Connect");
+        assertThatThrownBy(() -> client.table("sunk").beginRecovery(new RecoveryRequest("a copy", false)))
+                .hasMessageContaining("Kafka Connect");
 
         commitAsKafkaConnect("sunk_old", 8);
         client.table("waiting").renameTo("sunk");
