@@ -686,13 +686,13 @@ class LogReplayTest {
         Files.delete(importFile(1, "a"));
         Path kept = importFile(2, "b");
         commitToTable("{'add':" + workspace.files().get("a") + "}", remove("b", 0));
-        vacuum();
+        vacuum(false);
         assertThat(spare("b")).exists();
 
         workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).alter(new TableChange(null, Duration.ZERO)));
         for (long end = System.nanoTime() + Duration.ofMinutes(1).toNanos();
                 Files.exists(spare("b")) && System.nanoTime() < end; ) {
-            vacuum();
+            vacuum(false);
         }
 
         assertThat(spare("b")).doesNotExist();
@@ -710,8 +710,47 @@ class LogReplayTest {
         assertThat(Files.getAttribute(file, "unix:nlink")).isEqualTo(1);
     }
 
-    private void vacuum() {
-        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).vacuum().run(false, path -> {}));
+    @Test
+    void aCompactedFileIsLinkedOnlyIfTheTableFollows() throws IOException {
+        importFile(1, "a");
+        importFile(2, "gone");
+        commitToTable(remove("gone", 0));
+        Path followed = Files.writeString(source.resolve("b"), "1");
+        compact(3, remove("a", 0), add("b", 1));
+        workspace.importFrom(source);
+        Path refused = Files.writeString(source.resolve("c"), "1");
+        compact(4, remove("gone", 0), add("c", 1));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("would bring rows back");
+
+        assertThat(Files.getAttribute(followed, "unix:nlink")).isEqualTo(2);
+        assertThat(Files.getAttribute(refused, "unix:nlink")).isEqualTo(1);
+    }
+
+    @Test
+    void vacuumListsALinkThatIsAllThatIsLeftOfItsFile() throws IOException {
+        Files.delete(importFile(1, "a"));
+        importFile(2, "b");
+        commitToTable(remove("a", 0), remove("b", 0));
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).alter(new TableChange(null, Duration.ZERO)));
+        String link = workspace.tableFolder().relativize(spare("a")).toString();
+
+        List<String> listed = List.of();
+        for (long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+                listed.isEmpty() && System.nanoTime() < end; ) {
+            listed = vacuum(true);
+        }
+
+        assertThat(listed).containsExactly(link);
+        assertThat(spare("a")).exists();
+        assertThat(vacuum(false)).containsExactly(link);
+        assertThat(spare("a")).doesNotExist();
+    }
+
+    private List<String> vacuum(boolean dryRun) {
+        List<String> paths = new ArrayList<>();
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).vacuum().run(dryRun, paths::add));
+        return paths;
     }
 
     private Path importFile(long version, String path) throws IOException {

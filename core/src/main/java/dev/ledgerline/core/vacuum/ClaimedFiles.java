@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,9 +126,20 @@ final class ClaimedFiles {
 
     /** The links that the table keeps to those of a batch that were imported, by their rows. */
     Map<Integer, Dated> sparesOf(Batch batch) {
+        return sparesOf(batch, imported::hasSpare);
+    }
+
+    /** The names of those links whose files have left the root, and so go with them. */
+    List<String> lastLinksOf(Batch batch) {
+        return sparesOf(batch, imported::isSpared).values().stream()
+                .map(Dated::name)
+                .toList();
+    }
+
+    private Map<Integer, Dated> sparesOf(Batch batch, Predicate<String> chosen) {
         Map<Integer, Dated> spares = new LinkedHashMap<>();
         batch.rows().forEach((path, row) -> {
-            if (root != null && Names.isValid(path) && imported.hasSpare(path)) {
+            if (root != null && Names.isValid(path) && chosen.test(path)) {
                 spares.put(row, Dated.named(SpareRoot.folderFor(root) + "/" + path));
             }
         });

@@ -282,12 +282,14 @@ public final class Vacuum {
                 Map<String, Integer> dead = batch.rowsOf(Finding.DEAD);
                 Set<String> inDoubt = flush(batch.dead());
                 dead.forEach((path, row) -> (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row));
+                List<String> lastLinks = removed.lastLinksOf(batch);
                 if (!dryRun) {
                     StoredFiles.delete(
                             table,
                             dataFiles,
                             List.copyOf(removed.sparesOf(batch).values()));
                 }
+                report(lastLinks);
                 // No delete goes out for these, since it could only hit a new file.
                 report(List.copyOf(batch.rowsOf(Finding.ABSENT).keySet()));
                 putOff(List.copyOf(batch.rowsOf(Finding.NEWER).keySet()));

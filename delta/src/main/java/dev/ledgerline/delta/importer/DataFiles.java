@@ -27,7 +27,7 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 final class DataFiles {
     private final Store source;
     private final Store target;
-    private final Spares spares;
+    private final Consumer<String> link;
     private final Consumer<String> beforeCopy;
     private final long rowGroupBytes;
     private final Map<Integer, String> namesById = new HashMap<>();
@@ -37,7 +37,7 @@ final class DataFiles {
     DataFiles(
             Store source,
             Store target,
-            Spares spares,
+            Consumer<String> link,
             Consumer<String> beforeCopy,
             TableDefinition table,
             boolean mappedById,
@@ -45,7 +45,7 @@ final class DataFiles {
         this.source = source;
         this.columns = table.schema();
         this.target = target;
-        this.spares = spares;
+        this.link = link;
         this.beforeCopy = beforeCopy;
         this.rowGroupBytes = rowGroupBytes;
         for (Field field : Fields.all(table.schema())) {
@@ -55,14 +55,10 @@ final class DataFiles {
         }
     }
 
-    Spares spares() {
-        return spares;
-    }
-
     /** Secures a file that stays in Delta's folder against a power cut, and against Delta's vacuum. */
     void keep(String name) {
         ForeignFiles.makeDurableIfNew(source, name);
-        spares.keep(name);
+        link.accept(name);
     }
 
     /** Refuses a file in which going by name would read other columns than going by id. */

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +172,7 @@ public final class DeltaImport {
         }
         Change change =
                 imported < 0 ? sortFirst(table) : sortDifference(goesOn ? log.commitsAfter(imported) : null, table);
+        spares().makeDurable();
         CommitOptions options = CommitOptions.NONE.withOperation(OPERATION);
         long version = before.version();
         if (!newColumns.isEmpty()
@@ -211,6 +213,7 @@ public final class DeltaImport {
                             + " of its files with 'ledgerline backup' and 'ledgerline recover'.",
                     before.version());
         }
+        linkNewFiles(compactions.moves());
         CommitOptions options = CommitOptions.NONE
                 .withOperation("follow compaction")
                 .withAuthor(mark)
@@ -218,6 +221,20 @@ public final class DeltaImport {
                 .withSchemaVersion(before.version())
                 .withEpoch(app(), log.newestVersion());
         return resultOf(table, table.commit(change, options), change);
+    }
+
+    /** Only once the table is known to take them: vacuum never finds the link of a file that was refused. */
+    private void linkNewFiles(List<LogFile> commits) {
+        Replay replay = new Replay(commits, resources);
+        replay.reconcile(List.of(), path -> {});
+        for (int commit = 0; commit < commits.size(); commit++) {
+            replay.forEachNewest(commit, action -> {
+                if (action.isAdd() && action.deleted() == null) {
+                    spares().keep(action.path());
+                }
+            });
+        }
+        spares().makeDurable();
     }
 
     /** Whether Delta's columns are those of the table's last import. False if that version has expired. */
@@ -264,7 +281,7 @@ public final class DeltaImport {
         try (ChangeBuilder builder = table.newChange(ActionSchema.ofDeltaLog(definition))) {
             long expiry =
                     resources.platform().nowMillis() - definition.retention().toMillis();
-            return sortInto(builder, table)
+            return sortInto(builder, table, spares()::keep)
                     .run(wholeLog, table.read(At.newest()).files(), expiry);
         }
     }
@@ -289,20 +306,20 @@ public final class DeltaImport {
             // The table may have widened a column, and Delta not.
             ActionSchema schema = ActionSchema.ofDeltaLog(definition).forUnstatedVersion();
             try (ChangeBuilder builder = new ChangeBuilder(schema, runs, 0, resources)) {
-                sorted = actions.apply(sortInto(builder, table));
+                sorted = actions.apply(sortInto(builder, table, onlyMovesRows ? path -> {} : spares()::keep));
             }
             return new Difference(definition, held, table::newRun, new Workers(resources).bytesEach(), onlyMovesRows)
                     .of(sorted, runs);
         }
     }
 
-    private LogSort sortInto(ChangeBuilder builder, Table table) {
+    private LogSort sortInto(ChangeBuilder builder, Table table, Consumer<String> link) {
         WriteNotes notes = new WriteNotes(table.folder(), resources.platform());
         String tableId = table.describe(At.newest()).id();
         DataFiles dataFiles = new DataFiles(
                 source,
                 table.folder(),
-                spares(),
+                link,
                 copy -> noteNames.addAll(notes.write(tableId, List.of(copy))),
                 definition,
                 header.mapsColumnsById(),

@@ -52,7 +52,6 @@ final class LogSort {
             }
             actions.flush();
         });
-        dataFiles.spares().makeDurable();
         return builder.finish();
     }
 
