@@ -14,13 +14,11 @@ Treating a copy as a checkpoint was dropped: a staging table that is emptied and
 
 A copy by time travel counts from the version that was the newest when it was read, so it can still undo a bad load on purpose. A stream's counts from the version that the stream has reached, wherever it writes.
 
-Counting every unknown source stopped jobs that export a table and reload it from elsewhere. `UnrelatedPlaces` now exempts files and tables that were last written before the application first read the target,
-and those that it has filled anew from such sources alone.
+Counting every unknown source also stops jobs that export a table and reload it from elsewhere. Exempting older sources [lost appends](spark-took-a-copy-for-unrelated.md), and was undone.
 
 **Test.** `CopiesTest`. `TwinJobsTest.aCopyInFilesUndoesABadLoad` made the very calls of this bug on purpose. It now expects `conflict`, and then its old result with `readVersion = none`.
 
-**Cost.** An application that has read a table, and overwrites it after another's write from unrelated rows that were stored after that read, must say `readVersion = none`. In a remote store, files count as 15 minutes newer than their dates.
-Files' dates can hide a copy that Spark did not write there: on a mounted disk whose clock is behind the driver's, or in a remote store if a file was rewritten after Spark had listed it. Neither is tested. Time travel makes one more request.
+**Cost.** An application that has read a table, and overwrites it after another's write from unrelated rows, must say `readVersion = none`. Time travel makes one more request.
 
 **What stays open.** Only a stated `readVersion` guards a copy that another application or program made. `CopiesTest.aCopyByAnotherProgramUndoesNoAppendUnasked` is expected to fail.
 Such a job has the same files, plan and log as a first load from a supplier's files. Two ways were worked out and dropped. Refusing files that are older than the target's last commit stops nearly every load of a table that has appenders.

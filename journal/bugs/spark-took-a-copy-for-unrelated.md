@@ -9,8 +9,8 @@ One wrote collected rows over a file that a frame had listed before. The third's
 
 **Cause.** A folder that the application had filled was exempt if no file was newer than that write. Files' dates came from the listing. And a table's date, which the coordinator gives, was compared with the driver's clock.
 
-**Fix.** Such a folder's files must all date from that write, and such a table must have that write's version. A local file's date is read anew. Other tables' dates are corrected by the lead of the driver's clock, which each reply shows.
+**Fix.** Mending those three still left two ways: a copy from before the job's first read, and a staging table that was filled through literals. Dates only guess where rows came from, so the exemption is gone.
 
-**Test.** In `CopiesTest`: `soMayThoseInAFolderThatTheJobHasSinceFilledWithOtherRows`, `soMayOneThatWasRewrittenAfterSparkHadListedIt` and `aTableIsNoOlderForADriverWhoseClockIsAhead`.
+**Test.** In `CopiesTest`: `soMayThoseInAFolderThatTheJobHasSinceFilledWithOtherRows`, `soMayOneThatWasRewrittenAfterSparkHadListedIt` and `aCopyThatIsOlderThanTheJobsReadIsGuardedToo`.
 
-**Cost.** An overwrite looks up the date of each local file of its source.
+**Cost.** A job that exports a table and reloads it from elsewhere needs `readVersion = none` if another writer came between.

@@ -7,7 +7,6 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.transport.Request;
 import dev.ledgerline.client.transport.Transport;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +50,6 @@ public final class LedgerlineClient implements AutoCloseable {
     /** Waits until some coordinator serves requests. */
     public void awaitHealthy() {
         transport.send(Request.read("GET", "/health"));
-    }
-
-    /** How far this machine's clock may be ahead of that of the coordinator which answered last. Sends nothing. */
-    public Duration clockLead() {
-        return transport.clockLead();
     }
 
     public List<String> tables() {

@@ -46,7 +46,7 @@ final class EarlierRows {
      * The reads behind its frames, and behind the copies that it reads. Only other writers' commits count against a copy.
      *
      * @param takesUnlistedRows whether it removes or changes the rows that its source lacks. Stored rows of unknown origin
-     *     may then rest on any read, since another program can have written or moved them, unless they are older
+     *     may then rest on any read, since another program can have written or moved them
      */
     static EarlierRows behindSources(TableRef table, boolean takesUnlistedRows) {
         List<Source.Untraced> rows = RunningStatement.untraced(table);
@@ -54,10 +54,7 @@ final class EarlierRows {
         TableMemory memory = places.isEmpty() ? Provenance.memory(table) : Provenance.memoryUpToNow(table);
         List<TableMemory.Held> looks = new ArrayList<>(
                 takesUnlistedRows ? memory.copies().at(places) : memory.copies().latestAt(places));
-        if (looks.isEmpty()
-                && takesUnlistedRows
-                && !places.isEmpty()
-                && !RunningStatement.readsOnly(memory.unrelated(), table)) {
+        if (looks.isEmpty() && takesUnlistedRows && !places.isEmpty()) {
             looks.addAll(memory.copies().anywhere());
             looks.addAll(memory.latestBehind(ANY_COLLECTED));
         }

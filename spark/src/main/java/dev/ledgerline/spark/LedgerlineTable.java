@@ -47,7 +47,6 @@ final class LedgerlineTable
     private final Layout layoutInPlans;
     private final TableDefinition definition;
     private final Instant loadedAt = Instant.now();
-    private final Instant committedAt;
     private final boolean isMoved;
     private final @Nullable String keys;
     private volatile @Nullable InsertOnlyMerge insertOnlyMerge;
@@ -68,7 +67,6 @@ final class LedgerlineTable
         this.layout = Layout.of(info);
         this.layoutInPlans = layout;
         this.definition = info.definition();
-        this.committedAt = info.time();
         this.isMoved = false;
         this.keys = null;
         this.purpose = purpose;
@@ -80,7 +78,6 @@ final class LedgerlineTable
         this.layoutInPlans = layoutInPlans;
         this.keys = keys;
         this.definition = loaded.definition;
-        this.committedAt = loadedAt;
         this.isMoved = true;
         this.purpose = loaded.purpose;
     }
@@ -131,11 +128,6 @@ final class LedgerlineTable
     /** A program that names a version leaves out on purpose what had come since, but not what comes afterwards. */
     TableRef asKnownToProgram() {
         return ref.at(Math.max(ref.version(), newestAtLoad));
-    }
-
-    /** No earlier than its version was made, by the driver's clock. */
-    Instant committedAt() {
-        return committedAt.plus(ref.cluster().client().clockLead());
     }
 
     Instant loadedAt() {

@@ -1,10 +1,7 @@
 package dev.ledgerline.spark;
 
-import java.io.File;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
@@ -22,7 +19,6 @@ import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
-import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /** Finds the folders and tables that a plan reads and writes. */
@@ -41,59 +37,6 @@ final class Places {
             return List.of(of(read.table()));
         }
         return leaf instanceof HiveTableRelation ? List.of(Source.Stored.UNKNOWN) : List.of();
-    }
-
-    /** When the rows of a leaf that {@link #readBy} knows were stored at the latest, in milliseconds. */
-    static long lastWritten(LogicalPlan leaf) {
-        if (leaf instanceof DataSourceV2Relation read && read.table() instanceof LedgerlineTable table) {
-            return table.committedAt().toEpochMilli();
-        }
-        return filesOf(leaf).stream()
-                .mapToLong(file -> file.getModificationTime() > 0
-                        ? presentDateOf(file) + leewayOf(file.getPath()).toMillis()
-                        : Long.MAX_VALUE)
-                .max()
-                .orElse(Long.MAX_VALUE);
-    }
-
-    /** When the oldest of a leaf's files was stored at the earliest. */
-    static long firstWritten(LogicalPlan leaf) {
-        return filesOf(leaf).stream()
-                .mapToLong(file ->
-                        file.getModificationTime() - leewayOf(file.getPath()).toMillis())
-                .min()
-                .orElse(0);
-    }
-
-    private static List<FileStatus> filesOf(LogicalPlan leaf) {
-        return leaf instanceof LogicalRelation read
-                        && read.relation() instanceof HadoopFsRelation files
-                        && files.location() instanceof PartitioningAwareFileIndex index
-                ? Trees.list(index.allFiles())
-                : List.of();
-    }
-
-    static boolean isTableAt(long version, LogicalPlan leaf) {
-        return leaf instanceof DataSourceV2Relation read
-                && read.table() instanceof LedgerlineTable table
-                && table.ref().version() == version;
-    }
-
-    /** A frame keeps its listing, but reads what the file holds by then. */
-    private static long presentDateOf(FileStatus listed) {
-        Path file = listed.getPath();
-        return Math.max(
-                listed.getModificationTime(),
-                isLocal(file) ? new File(file.toUri().getPath()).lastModified() : 0);
-    }
-
-    private static boolean isLocal(Path file) {
-        return "file".equals(file.toUri().getScheme());
-    }
-
-    /** A remote store has a clock of its own. S3 refuses a client whose clock is further off than this. */
-    private static Duration leewayOf(Path file) {
-        return isLocal(file) ? Duration.ZERO : Duration.ofMinutes(15);
     }
 
     static Optional<Destination> writtenBy(LogicalPlan command) {

@@ -108,7 +108,7 @@ final class Provenance extends SparkListener {
                 SparkSession.active().sparkContext().newRddId());
         if (RunningStatement.isNoneOrABatch()) {
             for (Source.Way way : Source.Way.values()) {
-                memory.add(Look.unannounced(way, table.version(), files.where(), columns), System.currentTimeMillis());
+                memory.add(Look.unannounced(way, table.version(), files.where(), columns));
             }
         }
     }
@@ -279,7 +279,7 @@ final class Provenance extends SparkListener {
             lastJobByExecution.put(execution, rdds);
         }
         if (execution == null || isRddJobInBatch(execution, properties, rdds)) {
-            lookThrough(rdds, job.time());
+            lookThrough(rdds);
         }
     }
 
@@ -302,7 +302,7 @@ final class Provenance extends SparkListener {
     }
 
     /** A job outside any query can hand over what a checkpoint or a cache holds, and plans no scan for that. */
-    private void lookThrough(List<RDDInfo> job, long beganMillis) {
+    private void lookThrough(List<RDDInfo> job) {
         Set<Source> sources = new HashSet<>();
         for (RDDInfo rdd : job) {
             sources.addAll(sourcesByRdd.getOrDefault(rdd.id(), Set.of()));
@@ -315,7 +315,7 @@ final class Provenance extends SparkListener {
         for (Source source : sources) {
             if (source instanceof TableRef table && !table.isTimeTravel()) {
                 for (Source.Way way : Source.Way.values()) {
-                    memoryOf(table).add(Look.unannounced(way, table.version(), null, null), beganMillis);
+                    memoryOf(table).add(Look.unannounced(way, table.version(), null, null));
                 }
             }
         }
@@ -344,37 +344,24 @@ final class Provenance extends SparkListener {
                 }
             }
             if (end.executionFailure().isEmpty() && end.qe() instanceof IncrementalExecution batch) {
-                noteStreamed(batch, beganMillis(end));
+                noteStreamed(batch);
             }
             if (end.executionFailure().isEmpty() && !(end.qe() instanceof IncrementalExecution)) {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
                 for (Source source : handedOver(end)) {
                     if (source instanceof TableRef table) {
-                        memoryOf(table).add(Scans.look(end.qe(), table, isCollected), beganMillis(end));
+                        memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
                     }
                 }
             }
         }
     }
 
-    private static long beganMillis(SparkListenerSQLExecutionEnd end) {
-        return end.time() - TimeUnit.NANOSECONDS.toMillis(end.duration());
-    }
-
     private void noteCopies(SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
         Set<Source> sources = sourcesOf(end.qe(), write);
         List<Source.Stored> from = Source.Stored.among(sources);
-        boolean isOfPlacesAlone =
-                destination.isReplaced() && sources.stream().noneMatch(Source.Untraced.class::isInstance);
-        TableMemory written = memories.get(destination.place());
-        var filling =
-                new UnrelatedPlaces.Filling(beganMillis(end), end.time(), written == null ? -1 : written.lastOwn());
         memories.forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
-                boolean isUnrelated = isOfPlacesAlone
-                        && !from.contains(table)
-                        && Trees.leaves(write).stream().allMatch(memory.unrelated()::cover);
-                memory.unrelated().written(destination.place(), isUnrelated, filling);
                 memory.copies().passedOn(from, destination);
             }
         });
@@ -383,7 +370,6 @@ final class Provenance extends SparkListener {
             if (read instanceof TableRef table && !Places.of(table).equals(destination.place())) {
                 // A condition on an earlier version may name other columns.
                 String where = table.isTimeTravel() ? null : Scans.where(end.qe(), table);
-                memoryOf(table).unrelated().readAt(beganMillis(end));
                 memoryOf(table)
                         .copies()
                         .made(destination.place(), Look.unannounced(Source.Way.DRIVER, table.version(), where, null));
@@ -391,11 +377,10 @@ final class Provenance extends SparkListener {
         }
     }
 
-    private void noteStreamed(IncrementalExecution batch, long beganMillis) {
+    private void noteStreamed(IncrementalExecution batch) {
         for (var scan : Trees.nodes(batch.analyzed(), StreamingDataSourceV2ScanRelation.class)) {
             if (scan.stream() instanceof TableStream stream && scan.endOffset().isDefined()) {
                 TableRef table = stream.readBy(scan.endOffset().get());
-                memoryOf(table).unrelated().readAt(beganMillis);
                 memoryOf(table)
                         .copies()
                         .streamed(batch.queryId(), Look.unannounced(Source.Way.DRIVER, table.version(), null, null));

@@ -191,12 +191,6 @@ final class RunningStatement {
                 .toList();
     }
 
-    /** Whether none of those can hold what the application has read of {@code table}. */
-    static boolean readsOnly(UnrelatedPlaces unrelated, TableRef table) {
-        return Trees.leaves(find().orElseThrow().normalized()).stream()
-                .allMatch(leaf -> Places.readBy(leaf).contains(Places.of(table)) || unrelated.cover(leaf));
-    }
-
     /**
      * The statement's rows of unknown origin. What a batch's RDD has read is known from its stream, but if that reads the
      * table, so has an earlier batch that the program may have kept.

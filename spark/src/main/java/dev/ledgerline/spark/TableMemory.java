@@ -96,7 +96,6 @@ final class TableMemory {
 
     private final List<Held> looks = new ArrayList<>();
     private final Copies copies = new Copies();
-    private final UnrelatedPlaces unrelated = new UnrelatedPlaces();
     private boolean expectsCopies;
 
     /** The newest version that had been scanned, by the {@link Source.Untraced#madeAt} that was due then. */
@@ -130,10 +129,6 @@ final class TableMemory {
         return copies;
     }
 
-    UnrelatedPlaces unrelated() {
-        return unrelated;
-    }
-
     /** For time travel and streams, of which only copies count. */
     synchronized void expectCopies() {
         expectsCopies = true;
@@ -147,8 +142,7 @@ final class TableMemory {
         return !scanned.isEmpty();
     }
 
-    synchronized void add(Look look, long beganMillis) {
-        unrelated.readAt(beganMillis);
+    synchronized void add(Look look) {
         boolean isRetry = looks.stream()
                 .anyMatch(held -> held.isRefused && held.look.way() == look.way() && held.look.shape() == look.shape());
         for (Held held : looks) {

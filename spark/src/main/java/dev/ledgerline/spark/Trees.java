@@ -3,7 +3,6 @@ package dev.ledgerline.spark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import scala.PartialFunction;
@@ -30,10 +29,6 @@ final class Trees {
             return BoxedUnit.UNIT;
         });
         return found;
-    }
-
-    static List<LogicalPlan> leaves(LogicalPlan plan) {
-        return nodes(plan, LeafNode.class).stream().map(LogicalPlan.class::cast).toList();
     }
 
     static LogicalPlan withoutAliases(LogicalPlan plan) {

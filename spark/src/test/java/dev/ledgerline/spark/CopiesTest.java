@@ -7,18 +7,12 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.ledgerline.api.KnownBug;
-import dev.ledgerline.api.TimeHeaders;
 import java.io.File;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -131,31 +125,6 @@ class CopiesTest extends OnSpark {
     }
 
     @Test
-    void aTableIsNoOlderForADriverWhoseClockIsAhead() throws Exception {
-        Duration lead = Duration.ofHours(1);
-        HttpServer coordinator = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        coordinator.createContext("/", exchange -> {
-            try (exchange) {
-                long now = Instant.now().minus(lead).toEpochMilli();
-                exchange.getResponseHeaders().add(TimeHeaders.TIME, Long.toString(now));
-                exchange.sendResponseHeaders(200, -1);
-            }
-        });
-        coordinator.start();
-        Cluster cluster =
-                new Cluster("http://127.0.0.1:" + coordinator.getAddress().getPort(), "of this test");
-        try (var client = cluster.client()) {
-            client.awaitHealthy();
-            var info = Jobs.clientOf(table).describe();
-
-            assertThat(new LedgerlineTable(cluster, "staged", info, LedgerlineTable.Purpose.TIME_TRAVEL).committedAt())
-                    .isAfterOrEqualTo(info.time().plus(lead));
-        } finally {
-            coordinator.stop(0);
-        }
-    }
-
-    @Test
     void neitherAReplacedCopyNorItsOwnWritesStopAJob() throws Exception {
         overwriteFrom(copyTo("staged"));
         appendOutside(table, 4, "d");
@@ -241,21 +210,13 @@ class CopiesTest extends OnSpark {
     }
 
     @Test
-    void aJobMayExportTheTableAndReloadItFromWhatIsOlderThanItsRead() throws Exception {
-        String load = table + "_load";
-        sql("CREATE TABLE " + load + " AS SELECT 9 id, 'z' part");
-        String files = write(spark.table(load), "delivered");
-        for (File file : FileUtils.listFiles(folder.toFile(), null, true)) {
-            assertThat(file.setLastModified(file.lastModified() - 60_000)).isTrue();
-        }
+    void aCopyThatIsOlderThanTheJobsReadIsGuardedToo() throws Exception {
+        Path copy = Files.writeString(folder.resolve("older.csv"), "7,a\n");
+        Files.setLastModifiedTime(copy, FileTime.from(Instant.now().minusSeconds(60)));
         copyTo("export");
-        String staged = write(spark.sql("SELECT * FROM " + files), "staged");
+        appendOutside(table, 4, "d");
 
-        for (String source : List.of(load, files, staged)) {
-            appendOutside(table, 4, "d");
-            overwriteFrom(source);
-            assertThat(spark.table(table).count()).isOne();
-        }
+        assertRefused(table, () -> overwriteFrom("(SELECT int(_c0), _c1 FROM csv.`" + copy + "`)"));
     }
 
     @Test

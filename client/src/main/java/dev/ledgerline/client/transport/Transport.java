@@ -2,7 +2,6 @@ package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
-import dev.ledgerline.api.TimeHeaders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -30,7 +29,6 @@ public final class Transport implements AutoCloseable {
     private final Hedging writes = Hedging.ofWrites();
     private volatile boolean contacted;
     private volatile boolean closed;
-    private volatile long clockLeadMillis;
 
     public Transport(TransportSettings settings) {
         this(settings, new Endpoints(settings, System::nanoTime));
@@ -89,13 +87,7 @@ public final class Transport implements AutoCloseable {
         settings.onSetback().accept(setback);
     }
 
-    public Duration clockLead() {
-        return Duration.ofMillis(clockLeadMillis);
-    }
-
     void noteReply(Response reply) {
-        TimeHeaders.parse(reply.header(TimeHeaders.TIME))
-                .ifPresent(theirs -> clockLeadMillis = Math.max(0, System.currentTimeMillis() - theirs));
         if (settings.onReply() != null) {
             settings.onReply().accept(reply.age(), ServerTiming.parse(reply.header(ServerTiming.HEADER)));
         }
