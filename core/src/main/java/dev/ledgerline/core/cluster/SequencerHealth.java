@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class SequencerHealth {
     private volatile Entry.@Nullable Fence heard;
     private volatile Entry.@Nullable Fence silent;
+    private volatile Entry.@Nullable Fence silentWriter;
     private volatile @Nullable FirstTry firstTry;
 
     /** When the sequencer that used to answer last failed to, unless any has been heard or tried since. */
@@ -65,6 +66,7 @@ final class SequencerHealth {
         }
         heard = sequencer;
         silent = null;
+        silentWriter = null;
         lostNanos = null;
     }
 
@@ -73,6 +75,15 @@ final class SequencerHealth {
         if (hasHeard(sequencer)) {
             lostNanos = nowNanos;
         }
+    }
+
+    void wroteInSilence(Entry.Fence sequencer) {
+        silentWriter = sequencer;
+    }
+
+    /** Whether its log was seen to grow while it did not answer, and it has not answered since. */
+    boolean hasWrittenInSilence(Entry.Fence sequencer) {
+        return sequencer.equals(silentWriter);
     }
 
     /** Whether {@code sequencer} is new, and this process lost the one before it at {@code nanos} or later. */
@@ -88,6 +99,12 @@ final class SequencerHealth {
     /** Whether it has answered at any time in its term. */
     boolean hasHeard(Entry.Fence sequencer) {
         return sequencer.equals(heard);
+    }
+
+    /** A term of this process's own was never heard. */
+    boolean hasHeardItOrItsPredecessor(Entry.Fence sequencer) {
+        Entry.Fence last = heard;
+        return last != null && (last.equals(sequencer) || last.ordinal() + 1 == sequencer.ordinal());
     }
 
     /** Whether it failed to answer the last time. */

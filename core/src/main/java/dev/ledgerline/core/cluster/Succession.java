@@ -50,7 +50,6 @@ final class Succession {
     private final Consumer<Entry.Fence> complain;
     private final Lock trying;
     private volatile @Nullable Trial lastTrial;
-    private volatile Entry.@Nullable Fence wroteInSilence;
     private volatile @Nullable Long aloneNanos;
 
     /** One try at deposing a sequencer, whose outcome serves all the writes that waited while it ran. */
@@ -199,7 +198,7 @@ final class Succession {
             after = lookIn(silent);
         }
         if (after != null && after.slot() != before.slot()) {
-            wroteInSilence = silent;
+            health.wroteInSilence(silent);
         } else if (after != null && !mayServeOthers(silent)) {
             takeOver(after);
             return lookIn(silent) == null;
@@ -209,7 +208,7 @@ final class Succession {
 
     /** A process that is cut off tries again and again, and so would meet any short pause of a working sequencer. */
     private boolean mayServeOthers(Entry.Fence silent) {
-        return (silent.equals(wroteInSilence) || !health.hasHeard(silent))
+        return (health.hasWrittenInSilence(silent) || !health.hasHeardItOrItsPredecessor(silent))
                 && head.sinceLogGrew().compareTo(LONG_QUIET) < 0
                 && wasAloneLately();
     }

@@ -222,6 +222,42 @@ class FailoverTest {
         assertThat(sequencer()).isEqualTo("old");
     }
 
+    @Test
+    void theLastMemberDoesNotWaitLongerForAnHeirThatFreezesBeforeItsFirstAnswer() {
+        Stream.of(heir, third).forEach(this::missOld);
+        third.assertCurrent();
+        assertThat(termAt(third).address()).isEqualTo(heir.self());
+
+        assertThat(takesOverAfterASecondAlone(third)).isTrue();
+    }
+
+    @Test
+    void butASequencerThatWasCutOffDoesNotTakeTheTableBackThatSoon() {
+        Stream.of(heir, third).forEach(this::missOld);
+        third.assertCurrent();
+        old.assertCurrent();
+        assertThat(termAt(old).address()).isEqualTo(heir.self());
+
+        assertThat(takesOverAfterASecondAlone(old)).isFalse();
+    }
+
+    @Test
+    void aCutThatHasEndedDoesNotDelayALaterTakeover() {
+        cutOffWhileOldWrites(third);
+        third.suspects.clear();
+        third.append(1);
+
+        assertThat(takesOverAfterASecondAlone(third)).isTrue();
+    }
+
+    private boolean takesOverAfterASecondAlone(Cluster.Node node) {
+        long sinceNanos = cluster.clock.nanoTime();
+        node.prompt.clear();
+        node.suspects.addAll(List.of("old", "b", "c"));
+        cluster.clock.advance(Duration.ofSeconds(1));
+        return node.table().router().deposeIfQuiet(termAt(node), sinceNanos);
+    }
+
     private void cutOffWhileOldWrites(Cluster.Node node) {
         node.append(1);
         node.prompt.clear();
