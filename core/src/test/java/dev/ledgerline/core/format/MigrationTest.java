@@ -2,10 +2,12 @@ package dev.ledgerline.core.format;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -170,19 +172,49 @@ public class MigrationTest {
     @ParameterizedTest
     @ValueSource(strings = {"listed", "read", "copied"})
     void aTableThatAnOldCommandWritesAfterTheMigrationIsServed(String how) {
-        long createdMillis =
-                start().table("plain").describe(At.version(0)).time().toEpochMilli();
-        removeFolder("plain");
-        store.setClock(() -> createdMillis - 60_000);
-        start().migrate();
-        store.setClock(() -> createdMillis + (how.equals("copied") ? 60_000 : 100));
-        MemoryStore imported = oldStore();
-        imported.list("plain/", "", 100).forEach(name -> store.create(name, ByteBuffer.wrap(imported.read(name))));
+        arriveAfterTheMigration(how.equals("copied") ? 60_000 : 100);
 
         if (how.equals("read")) {
             assertThat(describe("plain").version()).isOne();
         }
         assertThat(start().tables().contains("plain")).isEqualTo(!how.equals("copied"));
+    }
+
+    @Test
+    @KnownBug(value = "late-table-lost-its-name", failsWith = "the refusal of a taken name")
+    void suchATableKeepsItsNameFromOthers() {
+        arriveAfterTheMigration(100);
+
+        Throwable refusal = catchThrowable(() -> start().table("reused").renameTo("plain", null));
+
+        assertThat(refusal).as("the refusal of a taken name").hasMessageContaining("exists already");
+    }
+
+    @Test
+    @KnownBug(value = "copy-of-a-new-old-table", failsWith = "the tables beside half a copy")
+    void halfACopyThatBeganAsItsTableWasCreatedIsNotServed() {
+        List<String> slots = store.objects().list("plain/_ledgerline/log/", "", 100);
+        arriveAfterTheMigration(100);
+
+        for (String slot : slots.subList(0, slots.size() - 1)) {
+            store.create(
+                    slot.replace("plain/", "copy/"),
+                    ByteBuffer.wrap(store.objects().read(slot)));
+        }
+
+        assertThat(start().tables()).as("the tables beside half a copy").containsExactly("plain", "reused");
+    }
+
+    /** Stores the table {@code plain} anew, so long after the date at which its log says that it was created. */
+    private void arriveAfterTheMigration(long delayMillis) {
+        long createdMillis =
+                start().table("plain").describe(At.version(0)).time().toEpochMilli();
+        removeFolder("plain");
+        store.setClock(() -> createdMillis - 60_000);
+        start().migrate();
+        store.setClock(() -> createdMillis + delayMillis);
+        MemoryStore imported = oldStore();
+        imported.list("plain/", "", 100).forEach(name -> store.create(name, ByteBuffer.wrap(imported.read(name))));
     }
 
     @Test
