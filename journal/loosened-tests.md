@@ -30,8 +30,7 @@ A design review listed the tests that had become less strict since 307fced9. A c
 
 It excuses an error only by its text, and compares whole reads exactly. But a pass shows less than it seems to:
 
-- A change excuses refusals for the rest of the table's life, also at versions from before it.
+- A change excuses refusals at every later version.
 - One right answer is enough for a reader, and the first round comes after two steps. So PyIceberg, delta-rs and Polars may be refused in most rounds.
-- A filter with a NaN literal leaves every row unjudged for them and for Trino, and counts as right.
 - The build's two seeds have no null partition.
 - A feed is judged by its sum over a range, and an update counts as a delete and an insert.

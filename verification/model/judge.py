@@ -32,7 +32,7 @@ class Judge:
                 try:
                     fault = self._miscount(reader, read) if counts else self._misread(reader, read)
                 except Exception as error:
-                    if reader.may_refuse(table, error):
+                    if reader.may_refuse(read, error):
                         self.outcomes[name, "refused"] += 1
                         break
                     fault = repr(error)

@@ -54,8 +54,11 @@ class Table:
     name: str
     versions: dict[int, State]
     tags: dict[str, int] = field(default_factory=dict)
-    changes: set[str] = field(default_factory=set)
-    """The kinds of step that it has had, and for which a reader may refuse it."""
+    changes: dict[str, int] = field(default_factory=dict)
+    """For each kind of change for which a reader may refuse it, the last version without one."""
+
+    def expect(self, change: str) -> None:
+        self.changes.setdefault(change, max(self.versions))
 
     @property
     def newest(self) -> State:
@@ -87,7 +90,15 @@ class Term:
         return bool(COMPARISONS[self.test](_rank(value), _rank(self.values[0])))
 
     def meets_nan(self, row: Row) -> bool:
-        return bool(self.values) and any(_rank(value)[0] for value in (row.get(self.column.serial), *self.values))
+        return bool(self.values) and _rank(row.get(self.column.serial))[0]
+
+    def has_nan(self) -> bool:
+        return any(_rank(value)[0] for value in self.values)
+
+    def equates(self, *numbers: float) -> bool:
+        """Whether it tests for one of these floating-point numbers. Engines turn such tests into lists."""
+        is_test = self.test in ("=", "<>", "IN", "NOT IN") and self.column.kind in ("float", "double")
+        return is_test and any(value in numbers for value in self.values)
 
 
 def _rank(value: Any) -> tuple[bool, Any]:

@@ -59,12 +59,17 @@ class Reader(ABC):
         """Whether the reader's language defines this comparison otherwise than Ledgerline's."""
         return False
 
-    def may_refuse(self, table: Table, error: Exception) -> bool:
-        return any(re.search(self.refusals[change], str(error)) for change in table.changes & self.refusals.keys())
+    def may_refuse(self, read: Read, error: Exception) -> bool:
+        had = {change for change, before in read.table.changes.items() if before < read.version}
+        return any(re.search(self.refusals[change], str(error)) for change in had & self.refusals.keys())
 
 
 class IeeeReader(Reader):
     """One for which NaN is neither less nor greater than anything."""
+
+    def can_ask(self, term: Term) -> bool:
+        """Arrow's lists tell the zeros apart."""
+        return not term.has_nan() and not term.equates(0)
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         return term.meets_nan(row)
@@ -126,9 +131,8 @@ class Trino(IeeeReader):
         return int(self._select("count(*)", read))
 
     def can_ask(self, term: Term) -> bool:
-        """It makes lists of these tests, and misjudges a float's zeros and infinities in them."""
-        is_listed = term.column.kind == "float" and term.test in ("=", "<>", "IN", "NOT IN")
-        return not (is_listed and any(value == 0 or math.isinf(value) for value in term.values))
+        """It misjudges a float's zeros and infinities in lists."""
+        return not term.has_nan() and not (term.column.kind == "float" and term.equates(0, math.inf, -math.inf))
 
     def _select(self, what: str, read: Read) -> str:
         source = f"ledger.default.{read.table.name} {_as_of('FOR', read)}"
@@ -142,7 +146,7 @@ def _as_of(lead: str, read: Read) -> str:
 @dataclass
 class PyIceberg(IeeeReader):
     url: str
-    refusals = {"vectors": "deletion vector"}
+    refusals = {"vectors": "deletion vector", "widen": "PyIceberg would convert|does not fit into precision"}
 
     def rows(self, read: Read) -> list[list[Any]]:
         name = read.table.name + ("" if read.is_newest else f"@{read.tag or read.version}")
@@ -152,7 +156,7 @@ class PyIceberg(IeeeReader):
         return flat(read.names, table.scan(where).to_arrow().to_pylist())
 
     def can_ask(self, term: Term) -> bool:
-        return all(math.isfinite(value) for value in term.values if isinstance(value, float))
+        return super().can_ask(term) and not {math.inf, -math.inf} & set(term.values)
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         """To Iceberg, null is in no list."""
@@ -196,8 +200,8 @@ class DeltaOnSpark(Spark):
     refusals = EXPORT_REFUSALS
 
     def can_ask(self, term: Term) -> bool:
-        """Spark's filters on Parquet files pass through a calendar that lacks this day."""
-        return not any(str(value).startswith("1582-10-10") for value in term.values)
+        """Spark's filters on Parquet files pass through a calendar that lacks this day, and tell the zeros apart."""
+        return not term.equates(0) and not any(str(value).startswith("1582-10-10") for value in term.values)
 
     def source(self, read: Read) -> str:
         folder = self.site.folder / "exports" / f"{read.table.name}-{read.version}"

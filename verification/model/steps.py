@@ -35,7 +35,7 @@ class Steps:
         self.deck: list[Callable[[], None]] = []
         self.table = self._create()
         if seed % 4 == 1:
-            self.table.changes.add("null partition")
+            self.table.expect("null partition")
         # Vectors close a table to some readers for good.
         self.uses_vectors = seed % 3 != 1
 
@@ -105,7 +105,7 @@ class Steps:
         """A new column takes its name if few are left, and otherwise at times."""
         column = self.random.choice([c for c in self._changeable() if c.serial not in self.keys])
         self._run("alter", f"--drop-column={column.name}")
-        self.table.changes.add("drop")
+        self.table.expect("drop")
         self._note_columns(c for c in self.table.newest.columns if c != column)
         if self.random.random() < 0.5 or sum("." not in c.name for c in self._changeable()) < 4:
             heir = self._column(column.name, [column.kind, self.random.choice(list(TYPES))])
@@ -121,7 +121,7 @@ class Steps:
     def vectors(self) -> None:
         if self.uses_vectors:
             is_off = "vectors" in self.table.changes and self.random.random() < 0.3
-            self.table.changes.add("vectors")
+            self.table.expect("vectors")
             self._keep_rows("alter", "--no-deletion-vectors" if is_off else "--deletion-vectors")
 
     def key(self) -> None:
@@ -223,7 +223,7 @@ class Steps:
         self._note(self.table.newest)
 
     def _note_changed(self, change: str, *changed: Column) -> None:
-        self.table.changes.add(change)
+        self.table.expect(change)
         by_serial = {column.serial: column for column in changed}
         self._note_columns(by_serial.get(column.serial, column) for column in self.table.newest.columns)
 

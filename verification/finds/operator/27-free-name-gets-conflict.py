@@ -9,18 +9,23 @@ from rig import CONTROL, NEW, Rig, main
 RECORD = "/_catalog/b/999999999999"
 
 
+def creates_record(method: str, path: str) -> bool:
+    """By one PUT, or by the end of an upload in parts."""
+    return (method == "PUT" and path.endswith(RECORD)) or (method == "POST" and RECORD + "?uploadId=" in path)
+
+
 def test(r: Rig) -> tuple[bool, str]:
     r.minio()
     r.store, minio = "s3://vault/s", r.env["AWS_ENDPOINT_URL_S3"]
     held, released = threading.Event(), threading.Event()
 
     def hold(method: str, path: str) -> None:
-        if method == "PUT" and path.endswith(RECORD):
+        if creates_record(method, path):
             held.set()
             released.wait()
 
     def let_pass(method: str, path: str) -> None:
-        if method == "PUT" and path.endswith(RECORD) and not CONTROL:
+        if creates_record(method, path) and not CONTROL:
             released.set()
             time.sleep(0.5)
 

@@ -176,6 +176,13 @@ class NarrowerFilesTest(unittest.TestCase):
             for where in ("x >= 0.1", "x <= 0.7", "x > 0.05", "x < 0.75"):
                 self.assertEqual(len(table.scan(where).to_arrow()), 2)
 
+    @known_bug("pyiceberg-fails-on-a-wider-decimal", pa.ArrowInvalid, "does not fit into precision")
+    def test_a_decimal_may_have_more_digits_than_an_older_file(self) -> None:
+        table = Fixture({"x": "decimal(9,2)"}, [])
+        table.add(pa.table({"x": pa.array([1, 2], pa.decimal128(5, 2))}))
+
+        self.assertEqual(len(table.load().scan("x < 9999999.99").to_arrow()), 2)
+
     def test_files_without_such_rows_or_with_the_wide_type_stop_none(self) -> None:
         table = self.tables("integer", "long", pa.array([1, 2], pa.int32()))[0]
         table.append(pa.table({"x": [3000000000, 0, None]}))

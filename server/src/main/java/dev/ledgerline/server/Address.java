@@ -43,6 +43,13 @@ final class Address {
         return socket.getAddress().isLoopbackAddress();
     }
 
+    void requireTlsBeyondLoopback(CoordinatorConfig config) {
+        if (config.tls() == null && !isLoopback() && !config.plainHttp()) {
+            throw LedgerlineException.badRequest("Tokens would cross the network in the clear. Give --tls-cert and"
+                    + " --tls-key, or pass --plain-http if nobody else can read that network.");
+        }
+    }
+
     /** The names that the operator gave, in lower case. */
     Set<String> hosts() {
         return Stream.of(host, advertised == null ? host : advertised.getHost())

@@ -1,6 +1,5 @@
 package dev.ledgerline.server;
 
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.members.Members;
@@ -74,11 +73,8 @@ public final class Coordinator implements AutoCloseable {
         Address address = new Address(config);
         Tokens tokens = config.tokenFile() == null ? null : new Tokens(config.tokenFile());
         Guard guard = new Guard(tokens, address.isLoopback(), address.hosts());
+        address.requireTlsBeyondLoopback(config);
         CoordinatorConfig.Tls pem = config.tls();
-        if (pem == null && !address.isLoopback() && !config.plainHttp()) {
-            throw LedgerlineException.badRequest("Tokens would cross the network in the clear. Give --tls-cert and"
-                    + " --tls-key, or pass --plain-http if nobody else can read that network.");
-        }
         SSLContext tls = pem == null ? null : PemFiles.toContext(pem.certificate(), pem.key());
         Admission admission = Admission.forHeap(config.heapBytes(), Stores.isRemote(config.store()));
         RequestMetrics requests = new RequestMetrics();

@@ -2,6 +2,7 @@ package dev.ledgerline.server;
 
 import static dev.ledgerline.server.Served.adds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.LedgerlineException;
@@ -38,14 +39,15 @@ class SecurityTest {
 
     @Test
     void aCoordinatorTakesNoTokenInTheClearBeyondLoopbackUnlessItIsTold() throws IOException {
-        // No machine has this address, so nothing comes to listen there.
         CoordinatorConfig config = CoordinatorConfig.of(folder.resolve("store").toString(), folder.resolve("local"))
-                .withListen("192.0.2.1:0")
+                .withListen("0.0.0.0:0")
                 .withTokenFile(Files.writeString(folder.resolve("tokens"), TOKENS));
+        Address address = new Address(config);
 
-        assertThatThrownBy(() -> Coordinator.start(config)).hasMessageContainingAll("--tls-cert", "--plain-http");
-        assertThatThrownBy(() -> Coordinator.start(config.withPlainHttp(true)))
-                .hasMessageContaining("Choose another with --listen");
+        assertThatThrownBy(() -> address.requireTlsBeyondLoopback(config))
+                .hasMessageContainingAll("--tls-cert", "--plain-http");
+        assertThatCode(() -> address.requireTlsBeyondLoopback(config.withPlainHttp(true)))
+                .doesNotThrowAnyException();
     }
 
     @Test
