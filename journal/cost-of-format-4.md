@@ -16,3 +16,16 @@ Each check of a term also reads [its end record](bugs/marker-that-came-back.md),
 
 A distant commit takes 55 ms longer, which is about one PUT there. The fix stays, since it turns a silent loss into `corrupt`.
 Plans did not slow down. Why their tail was shorter on the directory was not traced. Neither 60M files nor the greatest rate of commits was run.
+
+## With the later fixes
+
+Merges' results and small handles gained a stored record each. The same job ran alternately at `70efe6d1` and `e59d900a`, and every run exited with 0.
+
+| | Directory, before | after | Distant, before | after |
+| --- | --- | --- | --- | --- |
+| Commits, p50 | 4.2, 5.2, 4.9 | 7.9, 7.2, 7.9 | 85, 84, 82 | 138, 137, 138 |
+| Commits, p99 | 19, 19, 17 | 33, 32, 40 | 147, 139, 133 | 231, 225, 447 |
+| Small plans, worst p99 | 21, 25, 20 | 19, 20, 24 | 73, 65, 65 | 64, 70, 85 |
+| Merge, s | 2.6, 3.1, 2.9 | 3.4, 3.6, 4.2 | 5.5, 5.5, 5.0 | 6.0, 5.6, 5.9 |
+
+A merge now takes up to a second longer. The distant p99 of 447 was not traced.

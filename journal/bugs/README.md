@@ -71,38 +71,53 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
 - [A rename lost a batch of Kafka Connect's records](rename-lost-a-kafka-connect-batch.md)
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
+- [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A checkpoint that was set back across an upgrade dropped a batch](spark-set-back-across-an-upgrade.md)
+- [A merge's commit without a key landed after its `conflict` for a missing result](early-merge-commit-landed-later.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
-- [With one clock, a wrong time ended retention early](only-clock-is-wrong.md)
-- [Backups kept a file's damaged copy after the file was mended](backups-kept-a-file-that-was-mended.md)
-- [An import by a command of format 2 is confirmed after the upgrade, but not served](old-import-after-the-migration.md)
+- [A path that format 1 vacuumed can be added without its file](path-vacuumed-in-format-1.md)
+- [A table that an old command has just imported can lose its name](late-table-lost-its-name.md)
+- [A copy of a table that an old command is just creating is served](copy-of-a-new-old-table.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
-- [Commands still round a literal that is not itself an operand](literals-rounded-out-of-sight.md)
+- [Commands rounded a literal that was not itself an operand](literals-rounded-out-of-sight.md)
+- [A number with an exponent misses its float as a query's column](exponent-in-a-joined-query.md)
+- [PyIceberg misses the NaN rows of pyarrow's files](pyiceberg-misses-hidden-nans.md)
+- [Other engines' filters miss zeros, and a day of 1582](other-engines-own-filters.md)
 - [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
+- [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
 - [`append` took rows for titles, and a last null for padding](rows-taken-for-titles-and-padding.md)
+- [A row of totals was appended as data](row-of-totals-became-data.md)
 - [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
-- [A `write` token can have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
+- [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
+- [False statistics or keys hide rows](false-statistics-hide-rows.md)
+- [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
+- [A coordinator of 256 MiB overflowed once after a huge scattered removal](heap-after-a-scattered-removal.md)
 - [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md)
+- [Commits backed up without recovering at 600M files](commits-backed-up-at-600m-files.md)
+- [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
-- [On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s](half-sent-slot-locks-minio.md)
-- [A small handle serves more than once](small-handle-serves-twice.md)
+- [A table with 10,000 apps takes no new one](apps-never-give-way.md)
+- [`optimize` failed if it outlasted the retention](optimize-outlasted-the-retention.md)
+- [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
+- [Spark committed a map with a key twice](map-with-a-key-twice.md)
+- [In a versioned bucket, Python's appends leave versions of their notes](python-left-versions-of-its-notes.md)
 - [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md)
 - [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md)
 - [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md)
-- [Commits that each fit under the spill cap got `spill_cap_exceeded` together](commits-that-fit-the-spill-cap-got-507.md)
 - [Roots that a successor owed were left out](roots-owed-by-a-successor.md)
-- [`verify` missed a damaged catalog record, and its remedy failed](damaged-catalog-record.md)
+- [A command that may not write gets `busy` amid an unfinished takeover](read-only-command-amid-a-takeover.md)
 - [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md)
 - [PyIceberg fails on a file with a column that the table lacks](pyiceberg-extra-column.md)
 - [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md)
 - [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md)
+- [PyIceberg fails on a decimal with more digits than an older file has](pyiceberg-fails-on-a-wider-decimal.md)
+- [PyIceberg took a null list of structs for an empty one](pyiceberg-null-lists.md)
 - [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md)
 - [Delta's readers missed rows of a widened decimal, or failed on it](export-narrower-types.md)
-- [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md)
 
 ## Leads
 
@@ -111,7 +126,15 @@ None of these has a test. They come on top of the known issues that have no link
 | Part | Lead | Evidence |
 | --- | --- | --- |
 | Log | Correcting a slow store clock may age Iceberg writers' uncommitted files for vacuum. A long-paused follower's first commit gets `busy` | Read |
-| Log | A starting coordinator exited with 5 on a bare 404 from versioned MinIO. An unknown position gave `outcome_unknown` while the sequencer was dead | Seen once |
+| Log | An unknown position gave `outcome_unknown` while the sequencer was dead | Seen once |
+| Log | A deposed sequencer stopped a sound table for 13 s on versioned MinIO. [One cause](listing-missed-the-floor.md) is fixed, but the slot's age may not fit it | Seen once |
+| Log | On versioned MinIO, a listing beside the pruning of milestones may show none, which skips one look for lost slots. The check of a store races only plain PUTs, though MinIO's fences go in parts | Read |
+| Log | With 1,200 clients on 1,200 tables at 256 MiB, on an overloaded machine, over 90% got `busy`. A repeated full checkpoint got no answer in 90 s after store faults | Seen once |
+| Memory | A huge restore may overflow a heap of 256 MiB. Three restores of 4M in 60M files held | Read |
+| Cache | A coordinator does not read a data file again if its local disk damages a block that has just arrived | Read |
+| Vacuum | A Spark task that is paused for a day can leave files that vacuum never takes. A killed import leaves its links, and a repeated one links only live files | Read |
+| Commits | `verify` does not report that lasting keys were lost beyond repair | Seen |
+| Iceberg | PyIceberg is needlessly refused `x != -3000000000 AND x IS NOT NULL` on a widened column | Seen |
 | Commits | Keys that are kept for good grow without bound | Read |
 | Commits | A fresh position got `stale` just after a recovery | Seen once |
 | Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
@@ -121,58 +144,106 @@ None of these has a test. They come on top of the known issues that have no link
 
 Names such as `admin/26` and `J6` in these files are those of the list of bugs in 70efe6d1. [What the fixes cost](../cost-of-format-4.md) was timed for all of them together.
 
-- [A coordinator never became ready](coordinator-never-became-ready.md)
 - [`--mend-statistics` was refused once deletion vectors were off](mending-refused-once-vectors-were-off.md)
 - [`--newest-by __v` took the table's column `v`](newest-by-took-a-similar-column.md)
 - [`--newest-by` ordered times by their letters](newest-by-ordered-times-as-text.md)
+- [`--total-rows skip` dropped a row of data, and kept the total](data-row-was-skipped-as-a-total.md)
+- [`backup --check` left earlier backups damaged](check-left-earlier-backups-damaged.md)
+- [`backup` succeeded without any data file](backup-succeeded-without-data.md)
+- [`changes --rows --follow` stopped at the first deletion vector](follower-stopped-at-a-vector.md)
+- [`explain` left key sets out, and miscounted the live files](explain-left-key-sets-out.md)
+- [`query` missed the NaN of a local Parquet file](query-missed-nan-in-a-local-file.md)
+- [`recover` accepted a copy whose catalog knew of later commits](recover-ignored-the-milestone.md)
+- [`recover` did not find the last table that was dropped](first-table-was-a-rival-of-the-last.md)
+- [`recover` from the served store dropped the commits that landed while it copied](recover-dropped-commits-made-while-it-copied.md)
+- [`recover` preferred an old backup to the table beside it](recover-preferred-an-old-backup.md)
+- [`recover` ran out of memory on files of 1 MiB](recover-ran-out-of-memory.md)
+- [`recover` took an old backup that lay inside the folder it was given](recover-took-a-nested-backup.md)
+- [`recover` took another table's folder](recover-took-another-tables-folder.md)
+- [`recover` used version numbers again](recover-reused-version-numbers.md)
+- [`restore` printed a whole description in place of a version](restore-printed-a-record-for-a-version.md)
+- [`update` dropped a time's offset inside a struct or list](offset-lost-in-a-nested-value.md)
+- [`verify --data` failed on a column in another letter case](verify-failed-on-letter-case.md)
+- [`verify --data` reported damage when vacuum overtook it](verify-beside-vacuum-reported-damage.md)
+- [`verify` called a log sound whose filled keys were damaged](verify-skipped-filled-keys.md)
+- [`verify` missed a damaged catalog record, and its remedy failed](damaged-catalog-record.md)
+- [`yy` read 1935 as 2035](short-year-read-a-century-late.md)
 - [A `byRow` commit undid a corrected entry](by-row-commit-undid-an-entry.md)
 - [A backup of the next table of a name hid the earlier table's](next-tables-backup-hid-the-last.md)
 - [A backup that another overtook was confirmed, but did not exist](overtaken-backup-did-not-exist.md)
 - [A backup with `--allow-missing` hid a whole one](backup-of-entries-hid-a-whole-one.md)
+- [A blank second line made a new table's only name a title](blank-line-made-a-name-a-title.md)
+- [A busy table's commits waited for memory that three idle ones had](busy-table-waited-for-room-of-idle-ones.md)
 - [A cached table gave a dropped column's values](spark-cache-outlived-changed-columns.md)
+- [A clock that was put right between two starts ended retention early](clock-set-between-two-starts.md)
+- [A command whose merge was abandoned exited as for bad usage](abandoned-merge-was-bad-usage.md)
 - [A commit got a false `corrupt` when cleanup passed it](repeat-met-cleanup.md)
 - [A commit that only took rows away could pass for harmless](remove-passed-as-rearrangement.md)
 - [A commit was acknowledged although the local disk had damaged its run](damaged-spill-was-uploaded.md)
 - [A condition could not name a column with a line break](conditions-took-no-name-with-a-line-break.md)
 - [A conditional drop that lost a race got `busy` for good](conditional-drop-was-busy-for-good.md)
+- [A coordinator never became ready](coordinator-never-became-ready.md)
+- [A coordinator that had just started answered nothing for seconds](restarted-coordinator-answered-in-turn.md)
+- [A coordinator that was cut off from its peers took the table back](cut-off-coordinator-took-the-table-back.md)
 - [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md)
+- [A create or rename got a lasting `conflict` for a free name](free-name-gets-conflict.md)
 - [A create or rename was refused because another table had ended](another-tables-end-refused-a-create.md)
 - [A damaged manifest list ended the coordinator](damaged-manifest-ended-the-coordinator.md)
 - [A damaged spill gave an index that hid a file](damaged-spill-gave-a-wrong-index.md)
 - [A damaged spill was blamed on the store](damaged-spill-was-blamed-on-the-store.md)
+- [A data file that rotted replaced its sound copy in later backups](rot-replaced-a-sound-copy.md)
 - [A data row became a new table's header](data-row-became-the-header.md)
 - [A date format guessed zones and centuries, and dropped hours](date-format-guesses.md)
+- [A delete of format 3's vacuum took a new file after the upgrade](old-delete-landed-after-the-upgrade.md)
 - [A delete that landed twice took a live file](delete-that-landed-twice.md)
 - [A drop and a rename ignored a position that the log lacked](drop-ignored-a-position.md)
 - [A dropped column's values came back after an export](export-revived-a-dropped-column.md)
 - [A failed `stat` was taken for a lost slot](failed-stat-taken-for-absence.md)
+- [A few plans on long partition values ended the coordinator](plans-on-long-partition-values.md)
+- [A float's own spelling missed its row at a tie](float-at-a-tie-missed-its-row.md)
 - [A follower served less than another had, after a slot in flight was lost](follower-went-behind-a-served-slot.md)
+- [A follower that had replayed around damage let an old commit land twice](follower-missed-forgotten-keys.md)
 - [A forwarded commit landed after its answer](forwarded-call-landed-twice.md)
 - [A job that loaded one partition was refused after a hundred rounds](spark-refused-the-hundredth-load.md)
 - [A key set missed files on the other side of a widening](key-set-across-a-widening.md)
 - [A key set on a binary or long partition value planned other partitions](key-set-planned-other-partitions.md)
 - [A keyed drop or rename that got `not_found` took the next table](refused-drop-took-the-next-table.md)
+- [A killed import's copies stayed for good](import-copies-had-no-note.md)
 - [A killed merge and a changed column stopped all packing](dead-merge-stopped-packing.md)
 - [A landed write's late repeat was called unwritten](forgotten-write-was-called-unwritten.md)
+- [A landed write's repeat did not get its version](repeats-without-an-answer.md)
 - [A late delete could take a backup's mended run](late-delete-took-a-mended-run.md)
+- [A listing missed the floor, and a sound table was stopped](listing-missed-the-floor.md)
 - [A marker that came back gave two commits one version](marker-that-came-back.md)
 - [A merge committed a file of an earlier table's folder](merge-took-a-file-of-the-former-folder.md)
+- [A merge could have a worker read a file outside the table's folder](worker-read-a-source-outside-the-table.md)
 - [A merge on a struct's field showed as a delete and an insert](spark-merge-on-a-struct-field-was-no-update.md)
+- [A merge that ended while the list was sent was shown as open](ended-merge-was-listed-as-open.md)
 - [A merge's commit landed after it got `conflict`](merge-landed-after-its-conflict.md)
+- [A migrated table that nobody wrote did not notice a lost last commit](migrated-table-had-no-milestone.md)
 - [A moment without room left retention to one wrong clock](failed-probe-left-one-clock.md)
 - [A new table took the folder of another's imported files](new-table-took-an-imported-root.md)
 - [A new table's only column was taken for a title](only-column-taken-for-a-title.md)
+- [A number became a float although it also met a wider column](float-spelling-spoiled-a-wider-column.md)
+- [A number with an exponent missed its float](exponent-missed-its-float.md)
 - [A recovery that an earlier release had prepared dropped commits](old-unpublished-recovery-dropped-commits.md)
+- [A recovery under a renamed table's name lost Kafka Connect's records](recovery-took-a-sinks-name.md)
 - [A refusal had Iceberg's writers delete committed files](iceberg-refusal-deleted-committed-files.md)
 - [A refused commit landed once its token's role had changed](refusal-depended-on-the-role.md)
+- [A refused import kept Delta's new files for good](refused-import-kept-links.md)
 - [A rename that took effect answered `busy`](landed-rename-answered-busy.md)
 - [A renamed table's 404 told its new name to a limited token](old-name-told-a-hidden-name.md)
 - [A repeat was refused after a change of columns](repeat-after-added-column.md)
+- [A repeated `recover` dropped commits if only one run went by number](recover-by-number-was-no-repeat.md)
+- [A repeated `recover` kept a damaged file of an earlier attempt](recover-kept-a-stale-copy.md)
 - [A repeated `restore` command reported `version_expired`](repeated-restore-command-said-expired.md)
 - [A second import undid the table's own commits](import-went-by-a-label.md)
 - [A second rename turned a refused file's values into nulls](second-rename-turned-a-refusal-into-nulls.md)
 - [A slow clock that was put right let vacuum take retained versions](corrected-clock-stayed-slow.md)
 - [A slow Spark merge erased a column that was added meanwhile](spark-slow-merge-erased-a-new-column.md)
+- [A small handle served more than once](small-handle-serves-twice.md)
+- [A sound fence was logged as damaged](sound-fence-was-logged-as-damaged.md)
+- [A Spark overwrite from a variable or an observation removed an append](spark-variables-and-observations-lost-an-append.md)
 - [A Spark stream through Iceberg overwrote a committed file](iceberg-stream-overwrote-a-committed-file.md)
 - [A stated title became a new table's header](stated-title-became-the-header.md)
 - [A stream took restored rows for new ones](spark-stream-took-revived-rows-for-new.md)
@@ -180,63 +251,78 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A table that was damaged at the upgrade could later vanish unnoticed](table-damaged-at-the-upgrade-could-vanish.md)
 - [A table with columns of its own could not follow a compaction](own-columns-stopped-a-followed-compaction.md)
 - [A table's `isolation` bound only Spark](table-isolation-bound-only-spark.md)
+- [A task's lost result went unnoticed, and a second one counted](lost-result-went-unnoticed.md)
 - [A typo in the token file kept a removed token valid](typo-kept-a-removed-token-valid.md)
 - [A vector revived a file that had been rewritten since its read](vector-revived-a-rewritten-file.md)
+- [A worker ended without a message](worker-ended-without-a-message.md)
+- [A writer that was paused for a day left files that vacuum never took](paused-writer-left-unnoted-files.md)
+- [After `recover`, a merge's repeated opening was told to take a new key](merge-key-after-recover.md)
 - [After a drop, a removed file was appended with swapped columns](removed-file-appended-with-swapped-columns.md)
 - [After a recovery, an old `schemaVersion` was read as the newest](old-schema-version-after-recover.md)
 - [After a set-back, versions whose files vacuum took are still planned](vacuumed-versions-are-planned-after-a-set-back.md)
 - [An anti join with a cached table inserted a key twice](spark-cached-anti-join-doubled-a-key.md)
 - [An earlier release's command deleted a committed update's files](older-command-swept-an-updates-files.md)
 - [An emptied staging table stopped every later merge from it](spark-took-an-emptied-table-for-a-copy.md)
+- [An expired key set was called `corrupt`](expired-key-set-was-called-corrupt.md)
+- [An export's readers missed the NaN rows of pyarrow's files](export-missed-hidden-nans.md)
+- [An import by a command of format 2 was confirmed after the upgrade, but not served](old-import-after-the-migration.md)
 - [An import trusted an empty or rewritten log file](import-trusted-log-files.md)
 - [An imported partition in the repeated hour was an hour early](import-repeated-hour.md)
 - [An overtaken import reported a version with later rows](overtaken-import.md)
-- [`backup --check` left earlier backups damaged](check-left-earlier-backups-damaged.md)
-- [`backup` succeeded without any data file](backup-succeeded-without-data.md)
-- [`changes --rows --follow` stopped at the first deletion vector](follower-stopped-at-a-vector.md)
+- [Backups kept a file's damaged copy after the file was mended](backups-kept-a-file-that-was-mended.md)
 - [Commands changed a literal to fit its type](literals-lost-offsets-and-digits.md)
+- [Commits that each fit under the spill cap got `spill_cap_exceeded` together](commits-that-fit-the-spill-cap-got-507.md)
+- [Commits waited for other coordinators' empty disks](commits-waited-for-empty-disks.md)
 - [Copies of a refused drop or rename got two answers](refused-copies-got-two-answers.md)
 - [Counting small files outgrew the heap](packing-census-outgrew-the-heap.md)
+- [Damage to a run of keys let a commit land twice](damaged-keys-let-a-commit-land-twice.md)
+- [Damaged caches were blamed on the store](damaged-caches-were-blamed-on-the-store.md)
 - [delta-rs filtered an export on the wrong column](export-reused-name.md)
 - [delta-rs misapplied an export's deletion vectors](export-vectors-in-delta-rs.md)
 - [Each repeat of a failed backup stored the same files again](failed-backups-copied-everything-again.md)
-- [`explain` left key sets out, and miscounted the live files](explain-left-key-sets-out.md)
 - [Filters through Iceberg for Java missed NaN and zeros](iceberg-filters-missed-nan-and-zeros.md)
 - [Iceberg read old snapshots by later names](iceberg-old-snapshots-took-later-names.md)
 - [Iceberg's appends were confirmed before their files were synced](iceberg-appends-were-not-synced.md)
 - [Iceberg's numbered streams never gave way](iceberg-numbered-streams-never-gave-way.md)
+- [Idle tables' upkeep waited for a dead sequencer](upkeep-waited-for-a-dead-sequencer.md)
 - [Incremental reads through Iceberg gave no rows](iceberg-incremental-reads-gave-no-rows.md)
 - [Joining two deletion vectors dropped the file's keys](joined-vector-dropped-keys.md)
 - [Joins with large key sets outgrew the heap](key-set-joins-outgrew-the-heap.md)
 - [Live files under `_staging/` were taken for notes](live-files-taken-for-notes.md)
 - [Making literals exact changed answers that were right](exact-literals-changed-right-answers.md)
+- [On MinIO, a sequencer that stops amid a slot's upload stopped its table for 30 s](half-sent-slot-locks-minio.md)
+- [One cut 404 from S3 ended a backup](cut-refusal-was-not-repeated.md)
 - [One key opened two merges](one-key-opened-two-merges.md)
 - [One late slot let vacuum take a retained version](late-slot-shortened-retention.md)
+- [One link or unreadable file stopped every vacuum](unreadable-file-stopped-vacuum.md)
+- [One lost object let a refused drop take the next table](lost-decision-let-a-drop-land.md)
 - [One run under a slow clock let vacuum take a retained version](slow-clock-at-one-start.md)
 - [One small delete made a large commit of vectors stop all appends](vectors-were-joined-in-the-serial-step.md)
 - [One token could have another's batches skipped](token-used-anothers-epoch.md)
 - [One wrong bit made the upgrade deny a table](damaged-format-byte-hid-a-table.md)
+- [Over HTTP/1.0, a cut Arrow plan could look whole](cut-arrow-plan-looked-whole.md)
 - [Packing empty files stopped streams](packing-empty-files-stopped-streams.md)
+- [Polars gave an export's null partition for filters that exclude it](polars-lets-null-partitions-through.md)
 - [Polars read deleted rows from an export](export-vector-under-an-escape.md)
-- [PyIceberg took a null list of structs for an empty one](pyiceberg-null-lists.md)
+- [PyIceberg misfiltered files that hold a number in 32 bits](pyiceberg-narrowed-literals.md)
 - [PyIceberg was refused for null lists that it would not have changed](pyiceberg-refused-for-harmless-null-lists.md)
+- [PyIceberg's `!=` gave the rows of files that lack the column](pyiceberg-matched-absent-columns.md)
+- [Python could not read a categorical inside a struct](python-failed-on-nested-categoricals.md)
 - [Python's append changed mixed objects from pandas](python-changed-mixed-objects.md)
+- [Python's append changed NumPy values among objects](python-changed-numpy-values.md)
 - [Python's append ignored the encryption that was asked for](python-ignored-s3-encryption.md)
+- [Python's files hid their NaN from other readers](python-footers-left-nan-out.md)
 - [Python's guard of mixed objects misjudged Arrow's scalars and keys of bytes](python-guard-misjudged-scalars-and-keys.md)
-- [`recover` accepted a copy whose catalog knew of later commits](recover-ignored-the-milestone.md)
-- [`recover` did not find the last table that was dropped](first-table-was-a-rival-of-the-last.md)
-- [`recover` from the served store dropped the commits that landed while it copied](recover-dropped-commits-made-while-it-copied.md)
-- [`recover` preferred an old backup to the table beside it](recover-preferred-an-old-backup.md)
-- [`recover` ran out of memory on files of 1 MiB](recover-ran-out-of-memory.md)
-- [`recover` took another table's folder](recover-took-another-tables-folder.md)
-- [`recover` used version numbers again](recover-reused-version-numbers.md)
+- [Registered files were confirmed before they were synced](registered-files-were-not-synced.md)
+- [Renaming a table failed an open Trino transaction](trino-transaction-lost-a-renamed-table.md)
 - [Repeating a killed `recover --replace` dropped the commits made since](repeated-recover-dropped-commits.md)
-- [`restore` printed a whole description in place of a version](restore-printed-a-record-for-a-version.md)
 - [Rows above a narrow header were dropped](rows-above-header-dropped.md)
+- [Slow tables delayed a healthy table's feed](slow-tables-delayed-a-healthy-feed.md)
 - [Spark committed text that is not UTF-8](spark-wrote-text-that-is-not-utf8.md)
 - [Spark dropped a statement's options](spark-dropped-stated-options.md)
 - [Spark dropped the options on the name of a WITH query](spark-dropped-options-on-a-with-query.md)
 - [Spark gave a deletion vector to a file whose entry miscounts its rows](spark-marked-a-miscounted-file.md)
+- [Spark took a copy for unrelated rows, and removed an append](spark-took-a-copy-for-unrelated.md)
 - [Spark took an overwrite for a delete, and doubled a key](spark-took-an-overwrite-for-a-delete.md)
 - [Spark's DELETE from a view took other rows](spark-delete-from-a-view-took-other-rows.md)
 - [Spark's feed invented updates of rows with a NaN](spark-feed-invented-updates-of-nan.md)
@@ -247,18 +333,21 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [The guards on literals and on a source's order refused right uses](new-guards-refused-right-uses.md)
 - [The Iceberg catalog acknowledged what it had ignored](iceberg-ignored-parts-of-a-request.md)
 - [The Java client's feed gave up although it made progress](feed-gave-up-despite-progress.md)
+- [The last coordinator waited too long for two frozen ones](last-coordinator-waited-too-long.md)
+- [The loss of old keys stopped every merge](lost-lasting-keys-stopped-merges.md)
 - [The repeat of a landed Iceberg append was told that nothing was written](iceberg-repeat-taken-for-a-rollback.md)
 - [Threads that shared an Iceberg catalog were refused for a lost cookie](iceberg-threads-lost-their-cookie.md)
 - [Tokens crossed the network in the clear by default](tokens-crossed-the-network-in-the-clear.md)
 - [Two copies of a recovery made the new table skip versions](racing-recoveries-skipped-versions.md)
+- [Two readers believed the lengths in a page's header](page-header-lengths-were-believed.md)
 - [Vacuum deleted a file that only shared its path with an imported one](vacuum-took-the-namesake-of-an-imported-file.md)
+- [Vacuum deleted imported files without listing them](vacuum-took-links-unlisted.md)
 - [Vacuum never deleted what a killed `delete` left](vacuum-left-a-killed-deletes-files.md)
-- [`verify --data` reported damage when vacuum overtook it](verify-beside-vacuum-reported-damage.md)
-- [`verify` called a log sound whose filled keys were damaged](verify-skipped-filled-keys.md)
 - [What a killed create left failed `verify` of the next table](killed-create-failed-verify.md)
 - [While roots could not be written, the sequencer filled the store](failed-roots-filled-the-store.md)
+- [With `preserveCharVarcharTypeInfo`, Spark could not make a `VARCHAR` column](spark-refused-a-preserved-varchar.md)
 - [With Kryo, no Spark statement could remove a file](spark-with-kryo-removed-no-file.md)
-- [`yy` read 1935 as 2035](short-year-read-a-century-late.md)
+- [With one clock, a wrong time ended retention early](only-clock-is-wrong.md)
 
 ## Fixed with format 3
 
