@@ -9,6 +9,8 @@ In a test, the loss of its last slot also went unnoticed.
 
 **Cause.** Only reads and listings give it its record, and no milestone.
 
-**Fix.** Not made yet. Looking for such a table in `NameChanges.holderOf`, and recording a milestone, mended all three. But seed 69 of `SimulationTest` then broke `ONLY_A_LOST_TABLE_IS_CORRUPT`, which is unexplained: the extra request may only have shifted the schedule onto another bug.
+**Fix.** Not made yet. Looking for such a table in `NameChanges.holderOf`, and recording a milestone, mended all three. But seed 69 of `SimulationTest` then broke `ONLY_A_LOST_TABLE_IS_CORRUPT`.
+Its trace shows no late table. A drop's coordinator dies after the seal and before the record, a plan begins, and the folder is removed by hand while it waits. `corrupt` is then right, but `Generations.refusedPlan`
+goes by the tables that counted as dropped when the plan began. So the judge seems wrong. Mending it needs a second reader, and this fix waits for that.
 
 **Test.** `MigrationTest.suchATableKeepsItsNameFromOthers` is expected to fail.

@@ -1,6 +1,6 @@
 # Commands rounded a literal that was not itself an operand
 
-Fixed. The rest of [field/06](literals-lost-offsets-and-digits.md). Breaks W10.
+Fixed, but for the case of `ExactLiteralsTest.aSumWithAColumnIsNotRounded`, which is expected to fail. The rest of [field/06](literals-lost-offsets-and-digits.md). Breaks W10.
 
 **Found by** an independent model tester.
 

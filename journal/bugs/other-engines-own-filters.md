@@ -10,4 +10,4 @@ Open.
 
 **Why it stays.** The files hold the right values, and no Delta log changes how a reader compares them. The Iceberg catalog could refuse PyIceberg such a list, which was not tried.
 
-**Test.** None. The model test does not put these filters to those readers.
+**Test.** `test_a_list_finds_both_zeros` in `test_pyiceberg.py` is expected to fail. The model test does not put these filters to those readers.

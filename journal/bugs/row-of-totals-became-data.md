@@ -1,6 +1,6 @@
 # A row of totals was appended as data
 
-Fixed. Breaks W21.
+Fixed, but for the case of `WholeFileTest.aSumUnderAnUnknownLabelIsNoData`, which is expected to fail. Breaks W21.
 
 **Found by** the author, with files saved as spreadsheets save them.
 

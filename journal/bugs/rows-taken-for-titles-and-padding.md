@@ -1,6 +1,6 @@
 # `append` took rows for titles, and a last null for padding
 
-Fixed. Listed as field/05 and J10. Breaks W21.
+Fixed, but for the case of `WholeFileTest.aLoneWordAboveCodesIsNotDropped`, which is expected to fail. Listed as field/05 and J10. Breaks W21.
 
 **Found by** the author, and shown by an independent model tester.
 

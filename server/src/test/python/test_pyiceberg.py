@@ -753,6 +753,13 @@ class PyIcebergTest(unittest.TestCase):
 
         self.assertEqual(table.load().scan().count(), 5)
 
+    @known_bug("other-engines-own-filters", AssertionError, "the other zero is missed")
+    def test_a_list_finds_both_zeros(self) -> None:
+        table = Fixture({"kg": "double"}, [])
+        table.add(pa.table({"kg": [0.0, -0.0]}))
+
+        self.assertEqual(len(table.load().scan("kg in (0.0, 7.5)").to_arrow()), 2, "the other zero is missed")
+
     @known_bug("pyiceberg-misses-hidden-nans", AssertionError, "the row with NaN is missed")
     def test_not_equal_finds_a_nan_that_the_footer_leaves_out(self) -> None:
         table = Fixture({"id": "long", "kg": "double"}, [])

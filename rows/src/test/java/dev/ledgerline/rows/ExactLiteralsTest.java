@@ -213,6 +213,14 @@ class ExactLiteralsTest {
     }
 
     @Test
+    @KnownBug(value = "literals-rounded-out-of-sight", failsWith = "the rows that equal a finer sum")
+    void aSumWithAColumnIsNotRounded() {
+        assertThat(select("half * 4 = id + 0.00000001"))
+                .as("the rows that equal a finer sum")
+                .isEmpty();
+    }
+
+    @Test
     void aTimeKeepsItsOffsetInsideANestedValue() {
         assertThat(List.of(
                         "{seen: %s}::STRUCT(n INTEGER, SEEN TIMESTAMP)",

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
@@ -396,6 +398,26 @@ class WholeFileTest {
     void aRowThatMayHoldASumByChanceIsNotSkipped(String text) {
         assertThatThrownBy(() -> read("a string; b double; c long", file(text), doubtful(Doubtful.SKIP)))
                 .hasMessageContainingAll("may be data", "--total-rows keep");
+    }
+
+    @Test
+    @KnownBug(value = "row-of-totals-became-data", failsWith = "the refusal of a sum with another label")
+    void aSumUnderAnUnknownLabelIsNoData() {
+        String text = "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~Everything,12.5,7";
+
+        assertThat(catchThrowable(() -> read("a string; b double; c long", file(text), TextOptions.DEFAULTS)))
+                .as("the refusal of a sum with another label")
+                .isNotNull();
+    }
+
+    @Test
+    @KnownBug(value = "rows-taken-for-titles-and-padding", failsWith = "the refusal of a word that may be a row")
+    void aLoneWordAboveCodesIsNotDropped() {
+        String text = "Oslo,~,~a,b~d31,late~e42,lost~f53,late";
+
+        assertThat(catchThrowable(() -> read("a string; b string", file(text), TextOptions.DEFAULTS)))
+                .as("the refusal of a word that may be a row")
+                .isNotNull();
     }
 
     private static TextOptions doubtful(Doubtful action) {
