@@ -110,3 +110,5 @@ About ten episodes were traced. After a single fault, the next term mostly began
 Serving the newest requests first during a backlog was not tried. It would shorten the probes' waits at the other clients' expense.
 
 The independent script for [a fault during a takeover](fault-during-takeover.md) took 3.2 s on overloaded cores. On the ten others it took 2.2 and 2.5 s, against 2.5 s twice before the fixes.
+
+At a load of about 200 on 22 cores, `PromisesOnS3Test` once failed because its clients did not see every version before it expired, and `SimulationTest` ran out of time. Both passed once the machine was free.
