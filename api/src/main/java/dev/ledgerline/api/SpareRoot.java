@@ -1,24 +1,37 @@
 package dev.ledgerline.api;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the folder in which a table keeps a hard link to each imported file. Plans give it as the {@code root} of a file
- * that has left the table's read-only root. It ends with that root's path, so both are known to name the same file.
+ * Names the folder in which a table keeps a spare of each imported file: a hard link or a copy. Plans give it as the
+ * {@code root} of a file that may have left the table's read-only root. It ends with that root's path, so both are known
+ * to name the same file.
  */
 public final class SpareRoot {
     private static final String FOLDER = "_ledgerline/imported";
+    private static final String S3 = "s3://";
+    private static final Pattern SPARE = Pattern.compile(".*/" + FOLDER + "(-s3)?/(.*)", Pattern.DOTALL);
 
     private SpareRoot() {}
 
-    /** Relative to the table's folder, for a root that is an absolute path. */
+    /** Whether this is an absolute path, or a folder on S3. */
+    public static boolean isLocation(String text) {
+        return text.startsWith("/") || text.startsWith(S3);
+    }
+
+    /** Relative to the table's folder, for a root that {@linkplain #isLocation is a location}. */
     public static String folderFor(String root) {
-        return FOLDER + root;
+        return FOLDER + (root.startsWith(S3) ? "-s3/" + root.substring(S3.length()) : root);
     }
 
     /** The read-only root for which a file's {@code root} stands. */
     public static @Nullable String original(@Nullable String root) {
-        int start = root == null ? -1 : root.lastIndexOf("/" + FOLDER + "/");
-        return root == null || start < 0 ? root : root.substring(start + 1 + FOLDER.length());
+        if (root == null || !root.contains(FOLDER)) {
+            return root;
+        }
+        Matcher spare = SPARE.matcher(root);
+        return spare.matches() ? (spare.group(1) == null ? "/" : S3) + spare.group(2) : root;
     }
 }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Adopt the newest version of a Delta Lake table. Its data files stay where they are, and nothing in its"
-                    + " folder is changed.",
+                    + " folder is changed. The table keeps a hard link to each, or else a copy, since Delta's VACUUM may delete them.",
             "Run it again to pick up newer Delta commits. Once the table has commits of its own, it only follows"
                     + " Delta's OPTIMIZE, whose earlier files Delta's VACUUM deletes."
         })
@@ -47,6 +47,12 @@ public final class ImportCommand implements Callable<Integer> {
                     "Import nothing, but drop or widen the doubtful statistics of the files that were imported before.")
     private boolean mendsStatistics;
 
+    @Option(
+            names = "--no-copies",
+            description = "Do not copy the files that cannot be linked, as on S3. That saves time and room, but Delta's"
+                    + " OPTIMIZE and VACUUM must then never run again.")
+    private boolean noCopies;
+
     @Mixin
     private final StoreOption store = new StoreOption();
 
@@ -65,6 +71,7 @@ public final class ImportCommand implements Callable<Integer> {
             result = DeltaImport.run(
                     Stores.open(source),
                     writerZone,
+                    !noCopies,
                     Stores.openChecked(store.location(), resources),
                     table,
                     resources,
@@ -75,7 +82,7 @@ public final class ImportCommand implements Callable<Integer> {
                 result.version(), table, result.deltaVersion(), result.liveFiles(), result.adds(), result.removes());
         if (!result.outlastsVacuum()) {
             System.err.println(
-                    "The table needs its files in " + source + ", since the store can keep no hard links to them."
+                    "The table needs its files in " + source + ", since it has neither links nor copies."
                             + " Once Delta's writers have stopped, stop its OPTIMIZE and VACUUM too. If they have run, run this import again.");
         }
         if (!result.unenforcedRules().isEmpty()) {

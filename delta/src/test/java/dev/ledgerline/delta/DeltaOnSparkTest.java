@@ -177,7 +177,7 @@ class DeltaOnSparkTest {
         }
         try (TestResources test = TestResources.create(100 << 20)) {
             Store store = bucket.under("store");
-            DeltaImport.run(bucket.under("delta"), null, store, "first", test.resources(), count -> {});
+            DeltaImport.run(bucket.under("delta"), null, true, store, "first", test.resources(), count -> {});
             DeltaExport.run(store, "first", At.newest(), bucket.under("out"), test.resources(), count -> {});
         }
 

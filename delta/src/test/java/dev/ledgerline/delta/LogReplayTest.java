@@ -63,8 +63,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Logs that Delta's writers would take too long to make, or would never make. JSON is written with single quotes. */
 class LogReplayTest {
-    private static final String PROTOCOL = "{'protocol':{'minReaderVersion':1,'minWriterVersion':2}}";
-    private static final String METADATA = "{'metaData':{'id':'one','partitionColumns':[],'schemaString':"
+    static final String PROTOCOL = "{'protocol':{'minReaderVersion':1,'minWriterVersion':2}}";
+    static final String METADATA = "{'metaData':{'id':'one','partitionColumns':[],'schemaString':"
             + "'{\\'type\\':\\'struct\\',\\'fields\\':[{\\'name\\':\\'n\\',\\'type\\':\\'long\\'}]}'}}";
 
     @TempDir
@@ -788,12 +788,12 @@ class LogReplayTest {
                 ledger.table(Workspace.TABLE).history(Long.MAX_VALUE, 1).get(0));
     }
 
-    private static String add(String path, long size) {
+    static String add(String path, long size) {
         return "{'add':{'path':'" + path + "','size':" + size
                 + ",'stats':'{\\'nullCount\\':{\\'n\\':0},\\'minValues\\':{\\'n\\':" + size + "}}'}}";
     }
 
-    private static String remove(String path, long millis) {
+    static String remove(String path, long millis) {
         return "{'remove':{'path':'" + path + "','deletionTimestamp':" + millis + "}}";
     }
 

@@ -41,8 +41,12 @@ final class Workspace implements AutoCloseable {
     private List<String> notices = List.of();
 
     Workspace(Path folder) {
+        this(folder, Stores.open(folder.resolve("store").toString()));
+    }
+
+    Workspace(Path folder, Store store) {
         this.folder = folder;
-        store = Stores.open(folder.resolve("store").toString());
+        this.store = store;
     }
 
     Path tableFolder() {
@@ -58,7 +62,12 @@ final class Workspace implements AutoCloseable {
     }
 
     DeltaImport.Result importFrom(Path delta, ZoneId writerZone, LongConsumer progress) {
-        return DeltaImport.run(Stores.open(delta.toString()), writerZone, store, TABLE, test.resources(), progress);
+        return DeltaImport.run(
+                Stores.open(delta.toString()), writerZone, true, store, TABLE, test.resources(), progress);
+    }
+
+    DeltaImport.Result importFrom(Store delta, boolean mayCopy) {
+        return DeltaImport.run(delta, null, mayCopy, store, TABLE, test.resources(), count -> {});
     }
 
     StatisticsRepair.Result mendStatistics(Path delta) {

@@ -2,11 +2,11 @@ package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.fill.KeyReader;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.core.store.Store;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -3,6 +3,7 @@ package dev.ledgerline.core.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
@@ -11,7 +12,6 @@ import dev.ledgerline.core.snapshot.DeadRows;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.store.ImportedFiles;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.io.IOException;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.StatsColumns;
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import com.google.flatbuffers.FlatBufferBuilder;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
-import dev.ledgerline.core.store.ImportedFiles;
+import dev.ledgerline.core.cache.ImportedFiles;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.DictionaryEncoding;

@@ -5,7 +5,7 @@ import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
-import dev.ledgerline.core.store.ImportedFiles;
+import dev.ledgerline.core.cache.ImportedFiles;
 import java.nio.ByteBuffer;
 
 record JsonLinesFormat(TableDefinition table, long version, StatsColumns stats, ImportedFiles imported)

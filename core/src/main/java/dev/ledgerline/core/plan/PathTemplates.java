@@ -1,8 +1,8 @@
 package dev.ledgerline.core.plan;
 
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.store.ImportedFiles;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -4,8 +4,8 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.run.EntryBatch;
-import dev.ledgerline.core.store.ImportedFiles;
 import java.nio.ByteBuffer;
 
 /**

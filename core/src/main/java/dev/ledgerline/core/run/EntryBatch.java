@@ -1,6 +1,6 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.store.ImportedFiles;
+import dev.ledgerline.core.cache.ImportedFiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -156,7 +156,7 @@ public interface Store {
             return new Dated(name, OptionalLong.empty(), null);
         }
 
-        Dated renamed(String other) {
+        public Dated renamed(String other) {
             return new Dated(other, storedMillis, tag);
         }
     }

@@ -1,13 +1,13 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.ImportedFiles;
 import java.time.Instant;
 import java.util.List;
 

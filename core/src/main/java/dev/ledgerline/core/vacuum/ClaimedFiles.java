@@ -1,6 +1,7 @@
 package dev.ledgerline.core.vacuum;
 
 import dev.ledgerline.api.SpareRoot;
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.run.KeyMerge;
@@ -9,18 +10,18 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.store.ImportedFiles;
-import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,26 +125,34 @@ final class ClaimedFiles {
         return new Batch(rows, findings, stored, others.unreadable());
     }
 
-    /** The links that the table keeps to those of a batch that were imported, by their rows. */
+    /** The links or copies that the table keeps of those of a batch that were imported, by their rows. */
     Map<Integer, Dated> sparesOf(Batch batch) {
-        return sparesOf(batch, imported::hasSpare);
+        Map<Integer, Dated> spares = new LinkedHashMap<>();
+        if (root != null && !imported.hasNoSpares()) {
+            String folder = SpareRoot.folderFor(root);
+            List<String> paths = List.copyOf(batch.rows().keySet());
+            for (Dated spare : IoClass.UPKEEP.call(() -> StoredFiles.among(
+                    paths, dataFiles.under(folder), storage.resources().cores()))) {
+                spares.put(batch.rows().get(spare.name()), spare.renamed(folder + "/" + spare.name()));
+            }
+        }
+        return spares;
     }
 
-    /** The names of those links whose files have left the root, and so go with them. */
-    List<String> lastLinksOf(Batch batch) {
-        return sparesOf(batch, imported::isSpared).values().stream()
+    /** The names of those spares that are no links to files in the root. */
+    List<String> takingRoomAmong(List<Dated> spares) {
+        return spares.stream()
                 .map(Dated::name)
+                .filter(name -> !isLink(dataFiles.location() + "/" + name))
                 .toList();
     }
 
-    private Map<Integer, Dated> sparesOf(Batch batch, Predicate<String> chosen) {
-        Map<Integer, Dated> spares = new LinkedHashMap<>();
-        batch.rows().forEach((path, row) -> {
-            if (root != null && Names.isValid(path) && chosen.test(path)) {
-                spares.put(row, Dated.named(SpareRoot.folderFor(root) + "/" + path));
-            }
-        });
-        return spares;
+    private boolean isLink(String spare) {
+        try {
+            return !dataFiles.isRemote() && Files.isSameFile(Path.of(spare), Path.of(SpareRoot.original(spare)));
+        } catch (IOException originalIsGone) {
+            return false;
+        }
     }
 
     private OtherFiles otherFilesAmong(List<Dated> stored) {

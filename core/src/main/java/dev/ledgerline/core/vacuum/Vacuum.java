@@ -81,6 +81,11 @@ public final class Vacuum {
         return new Pass(dryRun, deleted, limit).run();
     }
 
+    /** The removed paths that no vacuum has dealt with yet. */
+    public List<MaskedRun> removalRecords() {
+        return storage.openWhole(DatedRun.refs(table.current().layout().removals()));
+    }
+
     /**
      * A commit may name a file that no store can hold, which must not stop every later vacuum. And where the file
      * system ignores letter case, it may name an object of the log.
@@ -282,14 +287,12 @@ public final class Vacuum {
                 Map<String, Integer> dead = batch.rowsOf(Finding.DEAD);
                 Set<String> inDoubt = flush(batch.dead());
                 dead.forEach((path, row) -> (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row));
-                List<String> lastLinks = removed.lastLinksOf(batch);
+                List<Dated> spares = List.copyOf(removed.sparesOf(batch).values());
+                List<String> freeing = removed.takingRoomAmong(spares);
                 if (!dryRun) {
-                    StoredFiles.delete(
-                            table,
-                            dataFiles,
-                            List.copyOf(removed.sparesOf(batch).values()));
+                    StoredFiles.delete(table, dataFiles, spares);
                 }
-                report(lastLinks);
+                report(freeing);
                 // No delete goes out for these, since it could only hit a new file.
                 report(List.copyOf(batch.rowsOf(Finding.ABSENT).keySet()));
                 putOff(List.copyOf(batch.rowsOf(Finding.NEWER).keySet()));

@@ -11,6 +11,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionSchema;
+import dev.ledgerline.core.cache.SpareNotes;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
@@ -56,6 +57,7 @@ public final class DeltaImport {
     private final PartitionTimes times;
     private final Resources resources;
     private final LongConsumer progress;
+    private final boolean mayCopy;
     private final LogListing log;
     private final List<LogFile> wholeLog;
     private final String mark;
@@ -72,7 +74,7 @@ public final class DeltaImport {
     /**
      * The table afterwards, how many adds and removes this run committed, and the rules for writers that it lacks.
      *
-     * @param outlastsVacuum whether the table has a link of its own to each imported file
+     * @param outlastsVacuum whether the table has a link or a copy of each imported file
      */
     public record Result(
             long version,
@@ -83,7 +85,9 @@ public final class DeltaImport {
             List<String> unenforcedRules,
             boolean outlastsVacuum) {}
 
-    private DeltaImport(Store source, @Nullable ZoneId writerZone, Resources resources, LongConsumer progress) {
+    private DeltaImport(
+            Store source, @Nullable ZoneId writerZone, boolean mayCopy, Resources resources, LongConsumer progress) {
+        this.mayCopy = mayCopy;
         this.source = source;
         this.times = new PartitionTimes(writerZone);
         this.resources = resources;
@@ -103,17 +107,19 @@ public final class DeltaImport {
      *
      * @param source the Delta table's folder, which is only read
      * @param writerZone that of timestamp partition values without an offset, which are refused if it is null
+     * @param mayCopy whether the table gets copies of the files that it cannot link
      * @param progress told how many more actions are sorted
      */
     public static Result run(
             Store source,
             @Nullable ZoneId writerZone,
+            boolean mayCopy,
             Store store,
             String name,
             Resources resources,
             LongConsumer progress) {
         requireApart(source, store, name);
-        DeltaImport delta = new DeltaImport(source, writerZone, resources, progress);
+        DeltaImport delta = new DeltaImport(source, writerZone, mayCopy, resources, progress);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
             return ledger.tablesNamed(name).contains(name)
                     ? delta.update(ledger.table(name))
@@ -152,7 +158,8 @@ public final class DeltaImport {
     private Result update(Table table) {
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
-        spares = new Spares(source, table.folder(), table.read(At.newest()).files());
+        spares = new Spares(source, table.folder(), mayCopy, resources);
+        spares.keepEarlier(table.read(At.newest()).files(), table.vacuum().removalRecords());
         definition = inOrderOf(before.schema());
         if (!isFollowing(table)) {
             return followCompactions(table, before, imported);
@@ -184,7 +191,12 @@ public final class DeltaImport {
         // With an epoch that the table has, the commit would be skipped.
         version = table.adopt(
                 change, imported == log.newestVersion() ? options : options.withEpoch(app(), log.newestVersion()));
-        return resultOf(table, version, change);
+        Result result = resultOf(table, version, change);
+        SpareNotes notes = new SpareNotes(table.folder());
+        if (source.isRemote() && (imported < 0 || (change.removeCount() == 0 && notes.wasIntactAt(source, imported)))) {
+            notes.noteIntact(source, log.newestVersion());
+        }
+        return result;
     }
 
     /** Exchanges the files that Delta has compacted for its new ones. That changes no row, and so undoes no commit. */
@@ -213,7 +225,7 @@ public final class DeltaImport {
                             + " of its files with 'ledgerline backup' and 'ledgerline recover'.",
                     before.version());
         }
-        linkNewFiles(compactions.moves());
+        keepNewFiles(compactions.moves());
         CommitOptions options = CommitOptions.NONE
                 .withOperation("follow compaction")
                 .withAuthor(mark)
@@ -223,8 +235,8 @@ public final class DeltaImport {
         return resultOf(table, table.commit(change, options), change);
     }
 
-    /** Only once the table is known to take them: vacuum never finds the link of a file that was refused. */
-    private void linkNewFiles(List<LogFile> commits) {
+    /** Only once the table is known to take them: vacuum never finds the spare of a file that was refused. */
+    private void keepNewFiles(List<LogFile> commits) {
         Replay replay = new Replay(commits, resources);
         replay.reconcile(List.of(), path -> {});
         for (int commit = 0; commit < commits.size(); commit++) {

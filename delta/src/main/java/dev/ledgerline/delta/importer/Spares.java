@@ -1,77 +1,121 @@
 package dev.ledgerline.delta.importer;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
-import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.backup.Mirror;
+import dev.ledgerline.core.cache.FolderLook;
+import dev.ledgerline.core.cache.SpareNotes;
 import dev.ledgerline.core.disk.HardLinks;
-import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Links a table's imported files into its {@link SpareRoot}, where they outlast Delta's vacuum. Thread-safe. */
+/**
+ * Links a table's imported files into its {@link SpareRoot}, where they outlast Delta's vacuum, and copies those that
+ * cannot be linked. Thread-safe.
+ */
 final class Spares {
-    /** Says that every live file that could be found has a link, so that a catch-up need only link its own. */
-    private static final String ALL_LINKED = Placement.METADATA + "/imports-linked";
+    private static final int COPIES_AT_ONCE = 1000;
 
-    private final Store folder;
+    private final Store spareRoot;
+    private final SpareNotes notes;
+    private final FolderLook originals;
     private final @Nullable HardLinks links;
-    private volatile boolean areComplete;
+    private final @Nullable Mirror copies;
+    private final Set<String> uncopied = new LinkedHashSet<>();
+    private volatile boolean areComplete = true;
 
-    /** Links the live files, unless an earlier import has. */
-    Spares(Store source, Store folder, List<MaskedRun> live) {
-        this.folder = folder;
+    /** Only after Delta's log was listed, so that the files which it names are found. */
+    Spares(Store source, Store folder, boolean mayCopy, Resources resources) {
+        spareRoot = folder.under(SpareRoot.folderFor(source.location()));
+        notes = new SpareNotes(folder);
+        originals = FolderLook.at(source);
         links = source.isRemote() || folder.isRemote()
                 ? null
-                : new HardLinks(
-                        Path.of(source.location()), Path.of(folder.location(), SpareRoot.folderFor(source.location())));
-        areComplete = links != null;
-        if (areComplete && folder.size(ALL_LINKED) < 0) {
-            live.forEach(this::keepAll);
+                : new HardLinks(Path.of(source.location()), Path.of(spareRoot.location()));
+        copies = mayCopy ? new Mirror(source, spareRoot, resources) : null;
+    }
+
+    /** Makes up for earlier imports that kept no spares. Older versions need those of the removed files. */
+    void keepEarlier(List<MaskedRun> live, List<MaskedRun> removed) {
+        if (!notes.areSparesComplete()) {
+            live.forEach(run -> keepAll(run, RowBatch.EXTERNAL));
+            removed.forEach(run -> keepAll(run, 0));
             makeDurable();
             if (areComplete) {
-                Envelope.WITNESS.create(folder, ALL_LINKED, "");
+                notes.noteComplete();
             }
         }
     }
 
     void keep(String path) {
-        if (links != null && Names.isValid(path) && !links.link(path) && areComplete) {
-            areComplete = false;
-            folder.delete(List.of(ALL_LINKED));
+        if (Names.isValid(path)
+                && (links == null || !links.link(path))
+                && originals.of(path) != FolderLook.Presence.ABSENT) {
+            copy(path);
         }
     }
 
     void makeDurable() {
+        copyTheRest();
         if (links != null) {
             links.sync();
         }
     }
 
-    /** For a table that was dropped without files. Its links would keep Delta's vacuum from freeing room. */
+    /** For a table that was dropped without files. */
     void discard() {
-        if (links != null) {
-            String prefix = SpareRoot.folderFor("/");
-            List<String> names;
-            do {
-                names = folder.list(prefix, "", 10_000);
-                folder.delete(names);
-            } while (!names.isEmpty());
-            folder.delete(List.of(ALL_LINKED));
-        }
+        List<String> names;
+        do {
+            names = spareRoot.list("", "", 10_000);
+            spareRoot.delete(names);
+        } while (!names.isEmpty());
+        notes.noteIncomplete();
     }
 
     boolean areComplete() {
         return areComplete;
     }
 
-    private void keepAll(MaskedRun run) {
+    private synchronized void copy(String path) {
+        if (copies == null) {
+            if (areComplete) {
+                notes.noteIncomplete();
+                areComplete = false;
+            }
+        } else if (uncopied.add(path) && uncopied.size() == COPIES_AT_ONCE) {
+            copyTheRest();
+        }
+    }
+
+    private synchronized void copyTheRest() {
+        if (copies == null || uncopied.isEmpty()) {
+            return;
+        }
+        try {
+            copies.copy(List.copyOf(uncopied));
+        } catch (LedgerlineException e) {
+            throw new LedgerlineException(
+                    e.code(),
+                    "The import could not copy Delta's files to " + spareRoot.location() + ", and committed nothing. "
+                            + e.detail() + " With --no-copies, the table depends on Delta's folder instead.",
+                    e);
+        } finally {
+            uncopied.clear();
+        }
+    }
+
+    private void keepAll(MaskedRun run, int flags) {
         for (KeyMerge files = new KeyMerge(List.of(run), 1 << 16); files.advance(); ) {
-            if ((files.cursor().flags() & RowBatch.EXTERNAL) != 0) {
+            if ((files.cursor().flags() & flags) == flags) {
                 keep(files.cursor().path());
             }
         }

@@ -8,7 +8,7 @@ import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.DataFileCheck;
-import dev.ledgerline.core.store.ImportedFiles;
+import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.parquet.PageChecksums;
 import dev.ledgerline.parquet.StoredColumn;
@@ -68,7 +68,8 @@ public final class ParquetCheck implements DataFileCheck {
         String root = table.definition().root();
         ImportedFiles imported = ImportedFiles.of(table.definition(), table.location());
         return paths.parallelStream()
-                .filter(path -> !imported.hasSpare(path))
+                .filter(path -> imported.hasNoSpares()
+                        || folder.storedSize(new DataFile(path, 0, 0, Map.of(), null, true, imported.spareRoot())) < 0)
                 .filter(path -> folder.storedSize(DataFile.of(path, 0)) < 0)
                 .filter(path ->
                         root == null || folder.storedSize(new DataFile(path, 0, 0, Map.of(), null, true, root)) < 0)

@@ -1,0 +1,132 @@
+package dev.ledgerline.delta;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.SpareRoot;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.cache.FolderLook;
+import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.s3.S3Server;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Imports in which no file can be linked. */
+class SpareCopiesTest {
+    @TempDir
+    Path folder;
+
+    private Store delta;
+    private Store spares;
+    private Workspace workspace;
+
+    private void open(boolean deltaOnS3, boolean storeOnS3) {
+        Store bucket = Stores.open(S3Server.shared().newLocation());
+        Store directory = Stores.open(folder.toString());
+        Store store = (storeOnS3 ? bucket : directory).under("store");
+        delta = (deltaOnS3 ? bucket : directory).under("delta");
+        spares = store.under(Workspace.TABLE).under(SpareRoot.folderFor(delta.location()));
+        workspace = new Workspace(folder, store);
+        commit(0, LogReplayTest.PROTOCOL, LogReplayTest.METADATA, add("day=1/a"), add("b"));
+    }
+
+    @AfterEach
+    void close() {
+        workspace.close();
+    }
+
+    @ParameterizedTest(name = "Delta on S3: {0}, store on S3: {1}")
+    @CsvSource({"true,true", "true,false", "false,true"})
+    void aCopyOutlastsDeltasVacuumAndGoesWithItsExpiredRemoval(boolean deltaOnS3, boolean storeOnS3) {
+        open(deltaOnS3, storeOnS3);
+        workspace.importFrom(delta, true);
+        assertThat(rootOf("day=1/a")).isEqualTo(delta.location());
+
+        delta.delete(List.of("day=1/a"));
+
+        assertThat(read("day=1/a")).isEqualTo("day=1/a");
+        assertThat(rootOf("b")).isEqualTo(delta.location());
+        byte[] lines =
+                ("{\"add\":" + workspace.files().get("day=1/a") + "}\n{\"remove\":{\"path\":\"b\"}}\n").getBytes(UTF_8);
+        workspace.withLedger(
+                ledger -> ledger.table(Workspace.TABLE).commitLines(lines, lines.length, CommitOptions.NONE));
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).alter(new TableChange(null, Duration.ZERO)));
+        List<String> vacuumed = new ArrayList<>();
+        for (long end = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+                vacuumed.isEmpty() && System.nanoTime() < end; ) {
+            workspace.withLedger(
+                    ledger -> ledger.table(Workspace.TABLE).vacuum().run(false, vacuumed::add));
+        }
+        assertThat(vacuumed).containsExactly(SpareRoot.folderFor(delta.location()) + "/b");
+        assertThat(spares.list("", "", 9)).containsExactly("day=1/a");
+        assertThat(delta.size("b")).isPositive();
+    }
+
+    @Test
+    void beyondOneListingTheCopiesServeOnceDeltaMayHaveRemovedAFile() {
+        open(true, true);
+        IntStream.range(0, FolderLook.PAGE).parallel().forEach(i -> put("a" + i, "filler"));
+        workspace.importFrom(delta, true);
+        assertThat(rootOf("b")).isEqualTo(delta.location());
+
+        commit(1, add("c"));
+        assertThat(rootOf("b")).isEqualTo(spares.location());
+        workspace.importFrom(delta, true);
+        assertThat(rootOf("b")).isEqualTo(delta.location());
+
+        commit(2, LogReplayTest.remove("b", 0), add("d"));
+        workspace.importFrom(delta, true);
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).restore(1, CommitOptions.NONE));
+        delta.delete(List.of("b"));
+        assertThat(read("b")).isEqualTo("b");
+    }
+
+    @Test
+    void aLaterImportMakesUpForMissingCopiesAlsoOfOlderVersions() {
+        open(true, true);
+        assertThat(workspace.importFrom(delta, false).outlastsVacuum()).isFalse();
+        commit(1, LogReplayTest.remove("b", 0), add("c"));
+        workspace.importFrom(delta, false);
+        assertThat(spares.list("", "", 9)).isEmpty();
+
+        assertThat(workspace.importFrom(delta, true).outlastsVacuum()).isTrue();
+
+        assertThat(spares.list("", "", 9)).containsExactly("b", "c", "day=1/a");
+    }
+
+    private String rootOf(String path) {
+        return workspace.files().get(path).path("root").asText();
+    }
+
+    private String read(String path) {
+        byte[] content = Stores.open(rootOf(path)).read(path);
+        assertThat(content).as("the planned file").isNotNull();
+        return new String(content, UTF_8);
+    }
+
+    private String add(String path) {
+        put(path, path);
+        return LogReplayTest.add(path, path.length());
+    }
+
+    private void commit(long version, String... actions) {
+        put(
+                "_delta_log/%020d.json".formatted(version),
+                String.join("\n", actions).replace('\'', '"'));
+    }
+
+    private void put(String name, String content) {
+        delta.put(name, ByteBuffer.wrap(content.getBytes(UTF_8)));
+    }
+}
