@@ -15,3 +15,5 @@ An appended file with a narrower number is no longer stated to conform.
 **Test.** `NarrowerFilesTest` in `test_pyiceberg.py`.
 
 **Cost.** For a widened column, the footers of those files are read once. Some filters that used to be refused now run.
+
+**Too strict at first.** `x != -3000000000 AND x IS NOT NULL` was refused for the nulls that its first term lets through. The whole filter now decides, as for [absent columns](pyiceberg-matched-absent-columns.md): `test_a_filter_that_says_what_holds_for_nulls_is_served`.

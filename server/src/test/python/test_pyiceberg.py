@@ -89,7 +89,7 @@ class Fixture:
     def commit(self, file: Path, stats: object, partition: dict[str, object]) -> Path:
         values = {name: text_of(value) for name, value in partition.items()}
         action = {"path": file.name, "size": file.stat().st_size, "partitionValues": values}
-        call("POST", self.name + "/commits", {"add": action | ({"stats": json.dumps(stats)} if stats else {})})
+        call("POST", self.name + "/commits", {"add": action | ({"stats": json.dumps(stats, default=float)} if stats else {})})
         return file
 
     def load(self) -> Table:
@@ -176,12 +176,20 @@ class NarrowerFilesTest(unittest.TestCase):
             for where in ("x >= 0.1", "x <= 0.7", "x > 0.05", "x < 0.75"):
                 self.assertEqual(len(table.scan(where).to_arrow()), 2)
 
-    @known_bug("pyiceberg-fails-on-a-wider-decimal", pa.ArrowInvalid, "does not fit into precision")
-    def test_a_decimal_may_have_more_digits_than_an_older_file(self) -> None:
-        table = Fixture({"x": "decimal(9,2)"}, [])
-        table.add(pa.table({"x": pa.array([1, 2], pa.decimal128(5, 2))}))
+    def test_a_filter_that_says_what_holds_for_nulls_is_served(self) -> None:
+        for table in self.tables("integer", "long", pa.array([1, 2, None], pa.int32())):
+            self.assertEqual(len(table.scan("x != -3000000000 and x is not null").to_arrow()), 2)
+            self.assertEqual(len(table.scan("x < 3000000000 or x is null").to_arrow()), 3)
+            self.assertEqual(len(table.scan("x > 1 and x < 3000000000").to_arrow()), 1)
+            scan = table.scan("x > -3000000000 and x < 3000000000")
+            self.assertRaisesRegex(BadRequestError, "PyIceberg would", scan.to_arrow)
 
-        self.assertEqual(len(table.load().scan("x < 9999999.99").to_arrow()), 2)
+    def test_a_decimal_with_more_digits_than_a_file_has_is_refused_with_the_cause(self) -> None:
+        for table in self.tables("decimal(5,2)", "decimal(9,2)", pa.array([1, 2], pa.decimal128(5, 2))):
+            for where in ("x < 9999999.99", "x > -1000.00", "x in (1.00, 1000.00)"):
+                self.assertRaisesRegex(BadRequestError, "'x' with fewer digits", table.scan(where).to_arrow)
+            self.assertEqual(len(table.scan("x < 999.99").to_arrow()), 2)
+            self.assertEqual(len(table.scan("x > 1000.00").to_arrow()), 0)
 
     def test_files_without_such_rows_or_with_the_wide_type_stop_none(self) -> None:
         table = self.tables("integer", "long", pa.array([1, 2], pa.int32()))[0]
@@ -189,6 +197,69 @@ class NarrowerFilesTest(unittest.TestCase):
 
         self.assertEqual(len(table.scan("x in (1, 3000000000)").to_arrow()), 2)
         self.assertEqual(len(table.scan("x < 3000000000").to_arrow()), 3)
+
+
+class FloatsTest(unittest.TestCase):
+    """Arrow skips row groups by bounds that leave NaN out, and its lists tell the zeros apart."""
+
+    def tables(self, *files: list[float]) -> list[Table]:
+        """One of floats that PyIceberg appended, and one of doubles whose column was renamed."""
+        appended, renamed = Fixture({"kg": "float"}, []), Fixture({"was": "double"}, [])
+        call("PATCH", appended.name, {"properties": {"iceberg.appends": "true"}})
+        for values in files:
+            appended.load().append(pa.table({"kg": pa.array(values, pa.float32())}))
+            file = renamed.folder / f'é "{uuid.uuid4()}.parquet'
+            pq.write_table(pa.table({"was": values}), file, use_dictionary=False, use_byte_stream_split=True)
+            renamed.commit(file, None, {})
+        call("PATCH", renamed.name, {"changeColumns": {"rename": {"was": "kg"}}})
+        return [appended.load(), renamed.load()]
+
+    def test_a_nan_that_the_footer_leaves_out_is_found(self) -> None:
+        for table in self.tables([1.0, float("nan")], [1.0, 1.0]):
+            for where in ("kg != 1", "kg is nan", "kg not in (1, 2)", "not (kg < 5)", "not (kg is not nan)"):
+                self.assertEqual(str(table.scan(where).to_arrow()["kg"].to_pylist()), "[nan]", where)
+                self.assertEqual(table.scan(where).count(), 1, where)
+            self.assertEqual(len(table.scan("kg != 2").to_arrow()), 4)
+
+    def test_and_so_in_a_plan_whose_vectors_fill_several_files(self) -> None:
+        table = Fixture({"kg": "double"}, [])
+        first = table.add(pa.table({"kg": [1.0, float("nan")]}))
+        names = [f"{i:0>240}" for i in range(700)]
+        for name in names:
+            (table.folder / name).hardlink_to(first)
+        actions = "\n".join(json.dumps({"add": {"path": name, "size": first.stat().st_size}}) for name in names)
+        urllib.request.urlopen(f"{COORDINATOR}/v1/tables/{table.name}/commits", actions.encode()).close()
+        scan = table.load().scan("kg != 1")
+
+        self.assertEqual(len({file.file_path for task in scan.plan_files() for file in task.delete_files}), 2)
+        self.assertEqual(len(scan.to_arrow()), 701)
+
+    def test_a_store_that_takes_no_vector_stops_only_the_files_with_a_nan(self) -> None:
+        table = Fixture({"kg": "double"}, [])
+        (table.folder / "_staging").touch()
+        table.add(pa.table({"kg": [1.0, 2.0]}))
+        self.assertEqual(len(table.load().scan("kg != 1").to_arrow()), 1)
+
+        file = table.add(pa.table({"kg": [1.0, float("nan")]}))
+        self.assertRaisesRegex(BadRequestError, f"{file.name} may hold NaN", table.load().scan("kg != 1").to_arrow)
+
+    def test_other_filters_go_on_skipping_row_groups(self) -> None:
+        for table in self.tables([1.0, float("nan")]):
+            for where in ("kg = 1", "kg > 0", "kg in (1, 2)", "kg is not nan", "kg is not null"):
+                self.assertEqual([task.delete_files for task in table.scan(where).plan_files()], [set()], where)
+
+    def test_a_list_finds_its_zero(self) -> None:
+        for table in self.tables([0.0, 0.0], [-1.0, 0.0, 1.0]):
+            self.assertEqual(len(table.scan("kg in (0.0, 7.5)").to_arrow()), 3)
+            self.assertEqual(len(table.scan("kg not in (0, 7)").to_arrow()), 2)
+
+    def test_a_list_is_refused_a_file_with_the_other_zero(self) -> None:
+        for stored, listed in ((-0.0, "0.0"), (0.0, "-0.0")):
+            for table in self.tables([1.0], [stored, 2.0]):
+                for test in ("in", "not in"):
+                    scan = table.scan(f"kg {test} ({listed}, 7.5)")
+                    self.assertRaisesRegex(BadRequestError, "Test 'kg = 0' apart", scan.to_arrow)
+                self.assertEqual(len(table.scan("kg = 0 or kg in (7.5, 8.5)").to_arrow()), 1)
 
 
 class AbsentColumnsTest(unittest.TestCase):
@@ -752,20 +823,6 @@ class PyIcebergTest(unittest.TestCase):
         table.commit(table.folder / "a.parquet", None, {"part": "d"})
 
         self.assertEqual(table.load().scan().count(), 5)
-
-    @known_bug("other-engines-own-filters", AssertionError, "the other zero is missed")
-    def test_a_list_finds_both_zeros(self) -> None:
-        table = Fixture({"kg": "double"}, [])
-        table.add(pa.table({"kg": [0.0, -0.0]}))
-
-        self.assertEqual(len(table.load().scan("kg in (0.0, 7.5)").to_arrow()), 2, "the other zero is missed")
-
-    @known_bug("pyiceberg-misses-hidden-nans", AssertionError, "the row with NaN is missed")
-    def test_not_equal_finds_a_nan_that_the_footer_leaves_out(self) -> None:
-        table = Fixture({"id": "long", "kg": "double"}, [])
-        table.add(pa.table({"id": [1, 2], "kg": [1.0, float("nan")]}))
-
-        self.assertEqual(table.load().scan("kg != 1").to_arrow()["id"].to_pylist(), [2], "the row with NaN is missed")
 
     @known_bug("pyiceberg-extra-column", ValueError, "Could not find field with name: extra")
     def test_a_column_that_the_table_lacks_is_ignored(self) -> None:

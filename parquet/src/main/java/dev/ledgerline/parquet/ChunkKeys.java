@@ -8,7 +8,6 @@ import dev.ledgerline.parquet.PageNumbers.Runs;
 import dev.ledgerline.parquet.Pages.Page;
 import dev.ledgerline.parquet.StoredScalar.Form;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
@@ -97,7 +96,7 @@ final class ChunkKeys {
         if (encoding == Encoding.PLAIN) {
             return () -> nextPlain(values);
         } else if (encoding == Encoding.BYTE_STREAM_SPLIT) {
-            ByteBuffer plain = joinStreams(values, count);
+            ByteBuffer plain = PageValues.joinStreams(values, count);
             return () -> nextPlain(plain);
         } else if (encoding == Encoding.DELTA_BINARY_PACKED && isNumber) {
             Deltas numbers = new Deltas(values);
@@ -107,15 +106,6 @@ final class ChunkKeys {
             return () -> KeyHash.of(arrays.get());
         }
         throw PageValues.unsupported(encoding);
-    }
-
-    private static ByteBuffer joinStreams(ByteBuffer streams, int count) {
-        byte[] plain = new byte[streams.remaining()];
-        int width = plain.length / count;
-        for (int i = 0; i < plain.length; i++) {
-            plain[i] = streams.get(streams.position() + i % width * count + i / width);
-        }
-        return ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private long nextPlain(ByteBuffer values) {

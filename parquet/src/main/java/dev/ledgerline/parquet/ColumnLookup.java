@@ -46,7 +46,8 @@ public final class ColumnLookup {
      *
      * @param misplaced those that a reader by position would
      * @param absent the partition columns that the file does not hold
-     * @param narrowIds the ids of the long and double fields that it holds in 32 bits
+     * @param narrowIds the ids of the long and double fields that it holds in 32 bits, and of the decimals that it
+     *     holds with fewer digits
      * @param lackedIds those of the fields, at any depth, that it does not hold
      * @param hazards what readers would, although they find the column
      */
@@ -134,6 +135,10 @@ public final class ColumnLookup {
             Type stored = part.element().getType();
             if ((expected.type == DataType.Primitive.LONG || expected.type == DataType.Primitive.DOUBLE)
                     && (stored == Type.INT32 || stored == Type.FLOAT)) {
+                narrow.add(expected.id);
+            } else if (expected.type instanceof DataType.Decimal decimal
+                    && part.element().isSetPrecision()
+                    && part.element().getPrecision() < decimal.precision()) {
                 narrow.add(expected.id);
             }
         });

@@ -4,6 +4,7 @@ import dev.ledgerline.parquet.PageNumbers.Deltas;
 import dev.ledgerline.parquet.PageNumbers.Runs;
 import dev.ledgerline.parquet.Pages.Page;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -36,6 +37,15 @@ final class PageValues {
             case DELTA_BYTE_ARRAY -> withSharedStarts(values, count);
             default -> throw unsupported(encoding);
         };
+    }
+
+    static ByteBuffer joinStreams(ByteBuffer streams, int count) {
+        byte[] plain = new byte[streams.remaining()];
+        int width = plain.length / count;
+        for (int i = 0; i < plain.length; i++) {
+            plain[i] = streams.get(streams.position() + i % width * count + i / width);
+        }
+        return ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     static IllegalArgumentException unsupported(Encoding encoding) {

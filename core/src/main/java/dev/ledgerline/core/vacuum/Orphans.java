@@ -66,6 +66,7 @@ final class Orphans {
             takeUnclaimed(paths, ".crc", delete);
             paths.removeIf(path -> folders.isRetainedList(path, state.oldestVersion()));
             takeUnclaimed(paths, ".avro", delete);
+            takeUnclaimed(paths, ".puffin", delete);
         });
     }
 

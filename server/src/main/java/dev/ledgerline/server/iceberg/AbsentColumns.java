@@ -3,9 +3,11 @@ package dev.ledgerline.server.iceberg;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.server.iceberg.IcebergFilter.Term;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +25,17 @@ final class AbsentColumns {
 
     private final IcebergFilter columns;
     private final Leaf leaf;
+    private final Predicate<Term> isMisjudged;
 
-    private AbsentColumns(IcebergFilter columns, Leaf leaf) {
+    private AbsentColumns(IcebergFilter columns, Leaf leaf, Predicate<Term> isMisjudged) {
         this.columns = columns;
         this.leaf = leaf;
+        this.isMisjudged = isMisjudged;
+    }
+
+    /** Whether a null in the leaf may pass the filter only because PyIceberg has it meet these comparisons. */
+    static boolean letsNullsPass(JsonNode filter, TableDefinition table, Leaf leaf, Predicate<Term> isMisjudged) {
+        return new AbsentColumns(new IcebergFilter(table), leaf, isMisjudged).of(filter, false).differs;
     }
 
     /** Each with whether the filter rules out every row in which it is null. */
@@ -38,7 +47,9 @@ final class AbsentColumns {
                 .filter(Objects::nonNull)
                 .distinct()
                 .forEach(leaf -> {
-                    Outcome outcome = new AbsentColumns(columns, leaf).of(filter, false);
+                    Outcome outcome = new AbsentColumns(
+                                    columns, leaf, term -> term.type().startsWith("not-") != term.negated())
+                            .of(filter, false);
                     if (outcome.differs) {
                         found.put(leaf, Boolean.FALSE.equals(outcome.isMet));
                     }
@@ -53,13 +64,15 @@ final class AbsentColumns {
         } else if (type.equals("and") || type.equals("or")) {
             return joined(
                     of(filter.path("left"), negated), of(filter.path("right"), negated), type.equals("or") != negated);
-        } else if (!leaf.equals(columns.leafOf(filter))) {
+        }
+        Term term = columns.termOf(filter, negated);
+        if (term == null || !leaf.equals(term.leaf())) {
             return new Outcome(null, false);
         }
         return switch (type) {
             case "is-null", "not-in" -> new Outcome(!negated, false);
             case "not-null", "in" -> new Outcome(negated, false);
-            default -> new Outcome(false, type.startsWith("not-") != negated);
+            default -> new Outcome(false, isMisjudged.test(term));
         };
     }
 

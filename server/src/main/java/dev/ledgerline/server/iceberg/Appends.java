@@ -58,8 +58,7 @@ record Appends(Resources resources, WaitingThreads readers) {
             // S3 without the disk cache, which is for metadata. Opening a directory would read the list of mounts.
             Store own = table.folder();
             Store folder = own.isRemote() ? Stores.open(info.location()) : own;
-            NullLists nullLists =
-                    isPyIceberg && !request.statesNoNullLists() ? new NullLists(resources, readers, info) : null;
+            NullLists nullLists = isPyIceberg && !request.statesNoNullLists() ? new NullLists(info) : null;
             Batches batches = new Batches(info, folder, builder, nullLists);
             new Manifests(folder, info.definition().partitionColumns()).forEachAdded(request.snapshots(), batches::add);
             batches.flush();

@@ -15,11 +15,6 @@ record CheckedPage(Map<RunId, CheckedRows> runs, Map<RunId, RoaringBitmap> mispl
     /** Iceberg's Java client takes this to mean that it must read the file to count its rows. */
     private static final long UNKNOWN_COUNT = -1;
 
-    boolean isMisplaced(RunId run, int row) {
-        RoaringBitmap rows = misplaced.get(run);
-        return rows != null && rows.contains(row);
-    }
-
     /** Whether the file's own partition columns are known to read as its committed values. */
     boolean holdsPartitionValues(RunId run, int row) {
         return Objects.requireNonNull(runs.get(run))

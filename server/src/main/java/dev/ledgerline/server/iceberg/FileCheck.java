@@ -21,6 +21,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.Vector;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.FileColumn;
 import dev.ledgerline.parquet.Hazard;
@@ -28,6 +29,8 @@ import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.Int96Pages;
 import dev.ledgerline.parquet.NullCounts;
 import dev.ledgerline.parquet.Pages;
+import dev.ledgerline.parquet.StoredChunk;
+import dev.ledgerline.parquet.StoredFloats;
 import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.parquet.StoredPartitions;
 import java.nio.file.Files;
@@ -43,6 +46,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
+import java.util.function.DoublePredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -127,7 +132,7 @@ final class FileCheck {
         requireNoHazard(files, checked, matters);
         if (reader == Reader.PYICEBERG) {
             requirePartitionValues(files, checked, selected, filtered);
-            new NullLists(resources, readers, table).requireNoneRead(files, lists, this::folderOf);
+            new NullLists(table).requireNoneRead(files, lists, search());
             return new CheckedPage(checked, Map.of());
         }
         Map<RunId, RoaringBitmap> misplaced = new HashMap<>();
@@ -152,18 +157,23 @@ final class FileCheck {
 
     /** For the files in which PyIceberg would misjudge rows by its {@link NarrowedLiterals}. */
     void requireWide(Leaf leaf, Collection<Selection> files) {
-        int id = idOf(leaf);
         boolean isWide = leaf.type() == DataType.Primitive.LONG || leaf.type() == DataType.Primitive.DOUBLE;
-        Map<RunId, CheckedRows> checked =
-                check(files, !table.definition().history().widenedIds().contains(id));
-        List<Selection> narrow =
-                having(files, checked, gaps -> !isWide || gaps.narrowIds().contains(id));
+        List<Selection> narrow = isWide
+                ? narrower(leaf, files)
+                : files.stream().filter(some -> !some.rows().isEmpty()).toList();
         if (!narrow.isEmpty()) {
             throw LedgerlineException.badRequest(
                     ("%s holds '%s' in 32 bits, as a file does from before a column was widened. PyIceberg would convert the filter's number to that, and may give wrong rows."
                                     + " Use a number that 32 bits hold exactly, or filter the rows after the scan.")
                             .formatted(firstLocation(narrow), leaf.name()));
         }
+    }
+
+    private List<Selection> narrower(Leaf leaf, Collection<Selection> files) {
+        int id = idOf(leaf);
+        Map<RunId, CheckedRows> checked =
+                check(files, !table.definition().history().widenedIds().contains(id));
+        return having(files, checked, gaps -> gaps.narrowIds().contains(id));
     }
 
     /**
@@ -182,6 +192,74 @@ final class FileCheck {
                             .formatted(firstLocation(lacking), leaf.name()));
         }
         return lacking;
+    }
+
+    /** PyIceberg fails on a file whose decimal type cannot hold a filter's number. */
+    void requireDigits(Leaf leaf, int wholeDigits, Collection<Selection> files) {
+        requireNoChunk(
+                leaf,
+                narrower(leaf, files),
+                "fewer digits than " + wholeDigits,
+                (file, chunk) -> chunk.leaf().type() instanceof DataType.Decimal stored
+                        && stored.precision() - stored.scale() < wholeDigits,
+                ("holds '%s' with fewer digits than the filter's number has, as a file does from before a column was widened. PyIceberg would convert the number to that type, and fail."
+                                + " Use a smaller number, or filter the rows after the scan.")
+                        .formatted(leaf.name()));
+    }
+
+    /** For a zero in one of PyIceberg's lists. */
+    void requireNoOtherZero(FloatTerms.Doubt listed, Collection<Selection> files) {
+        double other = -listed.value();
+        requireNoChunk(
+                listed.leaf(),
+                files,
+                "exactly " + other,
+                (file, chunk) -> StoredFloats.mayHold(file, chunk, value -> Double.compare(value, other) == 0),
+                "may hold %s in '%s', which PyIceberg's IN does not take for %s. Test '%2$s = 0' apart from the list."
+                        .formatted(other, listed.leaf().name(), listed.value()));
+    }
+
+    /** For files that must do without their {@link EmptyVectors}. */
+    void requireNone(FloatTerms.Doubt doubt, Collection<Selection> files, StoreException cause) {
+        DoublePredicate sought = doubt.value() == 0 ? value -> value == 0 : Double::isNaN;
+        requireNoChunk(
+                doubt.leaf(),
+                files,
+                "any " + doubt.value(),
+                (file, chunk) -> StoredFloats.mayHold(file, chunk, sought),
+                "may hold %s in '%s', which PyIceberg finds only by a file that the store did not take (%s). Filter the rows after the scan."
+                        .formatted(doubt.value(), doubt.leaf().name(), cause.detail()));
+    }
+
+    private void requireNoChunk(
+            Leaf leaf,
+            Collection<Selection> files,
+            String sought,
+            BiPredicate<Pages, StoredChunk> test,
+            String problem) {
+        List<String> path = storedPathOf(leaf);
+        FileSearch.Test anyChunk = (file, size) -> {
+            boolean[] found = {false};
+            StoredFooter footer = StoredFooter.of(
+                    file.store(), file.name(), size, StoredFooter.SMALL_SCHEMA_BYTES, Set.of(path.get(0)), chunk -> {
+                        found[0] = found[0]
+                                || (chunk.metadata().getPath_in_schema().equals(path) && test.test(file, chunk));
+                    });
+            return Optional.ofNullable(footer).map(read -> found[0]);
+        };
+        search().requireNone(files, List.of(sought, path), anyChunk, problem);
+    }
+
+    private FileSearch search() {
+        return new FileSearch(resources, readers, table, this::folderOf);
+    }
+
+    private List<String> storedPathOf(Leaf leaf) {
+        return table.definition().nodes().stream()
+                .flatMap(FieldNode::all)
+                .filter(node -> node.all().anyMatch(below -> below.statisticsKey() == leaf.ordinal()))
+                .map(node -> node.field().physicalName())
+                .toList();
     }
 
     private int idOf(Leaf leaf) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,9 @@ final class IcebergFilter {
 
     private final Set<List<String>> testedForNull = new HashSet<>();
 
+    /** A test of one leaf. */
+    record Term(Leaf leaf, String type, boolean negated, Iterable<JsonNode> values) {}
+
     IcebergFilter(TableDefinition table) {
         for (Leaf leaf : table.leaves()) {
             String name = String.join(".", leaf.path()).toLowerCase(Locale.ROOT);
@@ -85,6 +89,26 @@ final class IcebergFilter {
         IcebergFilter translator = new IcebergFilter(table);
         translator.translate(filter, false);
         return translator.testedForNull;
+    }
+
+    static List<Term> termsOf(JsonNode filter, TableDefinition table) {
+        return new IcebergFilter(table).termsOf(filter, false).toList();
+    }
+
+    private Stream<Term> termsOf(JsonNode filter, boolean negated) {
+        return switch (typeOf(filter)) {
+            case "not" -> termsOf(filter.path("child"), !negated);
+            case "and", "or" ->
+                Stream.concat(termsOf(filter.path("left"), negated), termsOf(filter.path("right"), negated));
+            default -> Stream.ofNullable(termOf(filter, negated));
+        };
+    }
+
+    @Nullable
+    Term termOf(JsonNode filter, boolean negated) {
+        Leaf leaf = leafOf(filter);
+        Iterable<JsonNode> values = filter.has("value") ? List.of(filter.get("value")) : filter.path("values");
+        return leaf == null ? null : new Term(leaf, typeOf(filter), negated, values);
     }
 
     private Expression translate(JsonNode filter, boolean negated) {

@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Expression;
 import dev.ledgerline.core.condition.Expression.Literal;
 import dev.ledgerline.core.condition.Expression.Operator;
+import dev.ledgerline.server.iceberg.IcebergFilter.Term;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,67 +18,70 @@ import java.util.Set;
 
 /**
  * PyIceberg converts a filter's literal to the type that each file has. This finds the rows that it would then misjudge,
- * in a file that holds their column in 32 bits.
+ * in a file that holds their column in 32 bits, and the digits that a file's decimals need.
  */
 final class NarrowedLiterals {
     private static final Set<DataType> INTEGERS =
             Set.of(Primitive.BYTE, Primitive.SHORT, Primitive.INTEGER, Primitive.LONG);
     private static final BigDecimal LARGEST_FLOAT = new BigDecimal("340282346638528859811704183484516925440");
 
-    private final IcebergFilter columns;
     private final Map<Leaf, List<Expression>> misjudged = new HashMap<>();
 
-    private NarrowedLiterals(TableDefinition table) {
-        columns = new IcebergFilter(table);
-    }
+    private NarrowedLiterals() {}
 
     /** For each leaf, some conditions of which every such row meets one. */
     static Map<Leaf, List<Expression>> misjudgedRows(JsonNode filter, TableDefinition table) {
-        NarrowedLiterals literals = new NarrowedLiterals(table);
-        literals.visit(filter, false);
+        NarrowedLiterals literals = new NarrowedLiterals();
+        List<Term> terms = IcebergFilter.termsOf(filter, table);
+        terms.forEach(literals::visit);
+        terms.stream()
+                .filter(NarrowedLiterals::becomesTrue)
+                .map(Term::leaf)
+                .distinct()
+                .filter(leaf -> AbsentColumns.letsNullsPass(filter, table, leaf, NarrowedLiterals::becomesTrue))
+                .forEach(leaf -> literals.add(leaf, new Expression.IsNull(leaf.path())));
         return literals.misjudged;
     }
 
-    private void visit(JsonNode filter, boolean negated) {
-        String type = IcebergFilter.typeOf(filter);
-        Leaf leaf = columns.leafOf(filter);
-        if (type.equals("not")) {
-            visit(filter.path("child"), !negated);
-        } else if (type.equals("and") || type.equals("or")) {
-            visit(filter.path("left"), negated);
-            visit(filter.path("right"), negated);
-        } else if (leaf != null) {
-            for (JsonNode value : filter.has("value") ? List.of(filter.get("value")) : filter.path("values")) {
-                if (leaf.type() == Primitive.DOUBLE) {
-                    asFloat(leaf, type, negated, value.asDouble());
-                } else if (INTEGERS.contains(leaf.type())) {
-                    asInteger(leaf, type, negated, value.asDouble());
+    /** For each decimal leaf, the most that one of its literals has before the point. */
+    static Map<Leaf, Integer> wholeDigits(JsonNode filter, TableDefinition table) {
+        Map<Leaf, Integer> digits = new HashMap<>();
+        for (Term term : IcebergFilter.termsOf(filter, table)) {
+            for (JsonNode value : term.values()) {
+                if (term.leaf().type() instanceof DataType.Decimal type
+                        && IcebergValues.literal(type, value) instanceof BigDecimal number
+                        && number.signum() != 0) {
+                    digits.merge(term.leaf(), number.precision() - number.scale(), Math::max);
                 }
             }
         }
+        return digits;
     }
 
-    /** In a list, a number that is out of range becomes the nearest that is not. */
-    private void asInteger(Leaf leaf, String type, boolean negated, double value) {
-        if (value >= Integer.MIN_VALUE && value <= Integer.MAX_VALUE) {
-            return;
+    private void visit(Term term) {
+        Leaf leaf = term.leaf();
+        for (JsonNode value : term.values()) {
+            if (leaf.type() == Primitive.DOUBLE) {
+                asFloat(leaf, term.type(), value.asDouble());
+            } else if (term.type().endsWith("in") && isOutOfRange(leaf, value.asDouble())) {
+                // It becomes the nearest integer that is not.
+                add(leaf, Operator.EQUAL, (long) (int) value.asDouble());
+            }
         }
-        if (type.endsWith("in")) {
-            add(leaf, Operator.EQUAL, (long) (int) value);
-        } else if (becomesTrue(type, value) != negated) {
-            add(leaf, new Expression.IsNull(leaf.path()));
-        }
+    }
+
+    private static boolean isOutOfRange(Leaf leaf, double value) {
+        return leaf.type() == Primitive.DOUBLE
+                ? Math.abs(value) > Float.MAX_VALUE
+                : INTEGERS.contains(leaf.type()) && (value < Integer.MIN_VALUE || value > Integer.MAX_VALUE);
     }
 
     /** No float lies between a literal and its rounding, so only that one can end up on the wrong side. */
-    private void asFloat(Leaf leaf, String type, boolean negated, double value) {
+    private void asFloat(Leaf leaf, String type, double value) {
         double rounded = (float) value;
-        if (Math.abs(value) > Float.MAX_VALUE) {
+        if (isOutOfRange(leaf, value)) {
             add(leaf, Operator.GREATER_OR_EQUAL, LARGEST_FLOAT);
             add(leaf, Operator.LESS_OR_EQUAL, LARGEST_FLOAT.negate());
-            if (!type.endsWith("in") && becomesTrue(type, value) != negated) {
-                add(leaf, new Expression.IsNull(leaf.path()));
-            }
             return;
         }
         boolean changesSides =
@@ -92,8 +96,13 @@ final class NarrowedLiterals {
     }
 
     /** A comparison with a number that is out of range becomes a constant, which holds for nulls too. */
-    private static boolean becomesTrue(String comparison, double value) {
-        return comparison.equals("not-eq") || comparison.startsWith(value > 0 ? "lt" : "gt");
+    private static boolean becomesTrue(Term term) {
+        if (term.type().endsWith("in") || !term.values().iterator().hasNext()) {
+            return false;
+        }
+        double value = term.values().iterator().next().asDouble();
+        boolean holds = term.type().equals("not-eq") || term.type().startsWith(value > 0 ? "lt" : "gt");
+        return isOutOfRange(term.leaf(), value) && holds != term.negated();
     }
 
     private void add(Leaf leaf, Operator operator, Number value) {

@@ -22,6 +22,7 @@ import dev.ledgerline.core.plan.Splits;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.runtime.WaitingThreads;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
@@ -30,6 +31,8 @@ import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
 import dev.ledgerline.server.http.MediaTypes;
+import dev.ledgerline.server.iceberg.FloatTerms.Doubt;
+import dev.ledgerline.server.iceberg.TaskFormat.DeleteFile;
 import dev.ledgerline.server.routes.ChargedSource;
 import dev.ledgerline.server.routes.ScanSource;
 import java.nio.ByteBuffer;
@@ -213,6 +216,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 SelectedColumns.inFilter(filter, shown.schema()),
                 IcebergFilter.testedForNull(filter, shown.definition()));
         List<Selection> leftOut = new ArrayList<>();
+        List<DeleteFile> deletes = List.of();
         if (page.reader() == Reader.PYICEBERG) {
             AbsentColumns.misjudged(filter, view.definition()).forEach((leaf, areNullsRuledOut) -> {
                 List<Expression> nulls = List.of(new Expression.IsNull(leaf.path()));
@@ -220,8 +224,15 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             });
             NarrowedLiterals.misjudgedRows(filter, view.definition())
                     .forEach((leaf, rows) -> check.requireWide(leaf, mayHoldAny(rows, planned, view, page)));
+            NarrowedLiterals.wholeDigits(filter, view.definition())
+                    .forEach((leaf, digits) -> check.requireDigits(leaf, digits, planned));
+            Map<Doubt, Collection<Selection>> doubted = new HashMap<>();
+            FloatTerms.doubtsOf(filter, view.definition())
+                    .forEach(doubt -> doubted.put(doubt, mayHoldAny(List.of(doubt.rows()), planned, view, page)));
+            deletes = doubted.isEmpty() ? List.of() : readWhole(doubted, check, shown);
+        } else if (!checked.misplaced().isEmpty()) {
+            deletes = List.of(new DeleteFile(EmptyDeletes.provide(table, shown), checked.misplaced()));
         }
-        boolean withDeletes = !checked.misplaced().isEmpty();
         TaskFormat format = new TaskFormat(
                 fields,
                 view.definition(),
@@ -230,8 +241,30 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 page.reader(),
                 checked,
                 byRun(leftOut),
-                withDeletes ? EmptyDeletes.provide(table, shown) : null);
+                deletes);
         return ledger.planner().scan(view.files(), condition, page.range(), format);
+    }
+
+    /** Has PyIceberg skip no row group of the files that may hold a doubted number. Refuses what it would still misjudge. */
+    private static List<DeleteFile> readWhole(
+            Map<Doubt, Collection<Selection>> doubted, FileCheck check, TableInfo table) {
+        Map<RunId, Selection> all = new HashMap<>();
+        doubted.forEach((doubt, files) -> {
+            if (doubt.value() == 0) {
+                check.requireNoOtherZero(doubt, files);
+            }
+            files.forEach(some -> all.computeIfAbsent(
+                            some.run().ref().id(), run -> new Selection(some.run(), new RoaringBitmap()))
+                    .rows()
+                    .or(some.rows()));
+        });
+        try {
+            return EmptyVectors.provide(table, all.values());
+        } catch (StoreException e) {
+            // A full store must not stop readers.
+            doubted.forEach((doubt, files) -> check.requireNone(doubt, files, e));
+            return List.of();
+        }
     }
 
     private Collection<Selection> mayHoldAny(

@@ -21,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -32,7 +31,7 @@ final class TaskFormat implements PlanFormat {
     private static final byte[] SIZE = literal(",\"file-size-in-bytes\":");
     private static final byte[] RECORDS = literal(",\"record-count\":");
 
-    private static final byte[] WITH_DELETES = literal(",\"delete-file-references\":[0]");
+    private static final byte[] DELETES = literal(",\"delete-file-references\":[");
     private static final byte[] FILE_END = literal("]}");
     private static final byte[] PARTITION = literal(",\"partition\":[");
 
@@ -51,11 +50,15 @@ final class TaskFormat implements PlanFormat {
     private final Reader reader;
     private final CheckedPage checked;
     private final Map<RunId, RoaringBitmap> leftOut;
+    private final List<DeleteFile> deletes;
+
+    /** An entry of a reply's "delete-files", and the data files that come with it. */
+    record DeleteFile(JsonNode entry, Map<RunId, RoaringBitmap> files) {}
 
     /**
      * @param fields those of the reply that precede the tasks, each followed by a comma
      * @param leftOut the planned files whose footers show that no row of theirs matches
-     * @param deletes the delete file that misplaced files come with, if there are any
+     * @param deletes no data file has more than one
      */
     TaskFormat(
             String fields,
@@ -65,13 +68,15 @@ final class TaskFormat implements PlanFormat {
             Reader reader,
             CheckedPage checked,
             Map<RunId, RoaringBitmap> leftOut,
-            @Nullable JsonNode deletes) {
+            List<DeleteFile> deletes) {
+        this.deletes = deletes;
         this.reader = reader;
         this.checked = checked;
         this.leftOut = leftOut;
         this.mostPartitionBytes = RowSizes.of(table, false).mostPartitionBytes();
+        List<JsonNode> entries = deletes.stream().map(DeleteFile::entry).toList();
         this.header =
-                "{" + fields + (deletes != null ? "\"delete-files\":[" + deletes + "]," : "") + "\"file-scan-tasks\":[";
+                "{" + fields + (deletes.isEmpty() ? "" : "\"delete-files\":" + entries + ",") + "\"file-scan-tasks\":[";
         this.partitionTypes = table.partitionColumns().stream().map(Field::type).toList();
         int specId = TableMetadata.specId(newest, reader == Reader.PYICEBERG);
         this.start = startOf(specId);
@@ -110,7 +115,11 @@ final class TaskFormat implements PlanFormat {
     }
 
     private static byte[] folder(String location) {
-        return (location.endsWith("/") ? location : location + "/").getBytes(StandardCharsets.UTF_8);
+        return withSlash(location).getBytes(StandardCharsets.UTF_8);
+    }
+
+    static String withSlash(String location) {
+        return location.endsWith("/") ? location : location + "/";
     }
 
     private final class TaskEncoder implements Encoder {
@@ -145,7 +154,6 @@ final class TaskFormat implements PlanFormat {
             if (unmatched != null && unmatched.contains(files.row(entry))) {
                 return;
             }
-            boolean withheld = checked.isMisplaced(run, files.row(entry));
             LongVector counts = values.recordCounts();
             int[] offsets = files.pathOffsets();
             fullPath.clear();
@@ -171,8 +179,11 @@ final class TaskFormat implements PlanFormat {
                 }
             }
             out.raw(FILE_END);
-            if (withheld) {
-                out.raw(WITH_DELETES);
+            for (int i = 0; i < deletes.size(); i++) {
+                RoaringBitmap rows = deletes.get(i).files.get(run);
+                if (rows != null && rows.contains(files.row(entry))) {
+                    out.raw(DELETES).number(i).raw(']');
+                }
             }
             out.raw(end);
         }
