@@ -1,13 +1,15 @@
-# A number with an exponent misses its float as a query's column
+# A number with an exponent missed its float as a query's column
 
-Open. The rest of [exponents](exponent-missed-its-float.md). Breaks W10.
+Fixed. The rest of [exponents](exponent-missed-its-float.md). Breaks W10.
 
 **Found by** a model tester of that fix.
 
-**How it showed.** `JOIN (VALUES (1e-05), (0.1)) v(share) USING (share)` matches neither `float`. `nullif(share, 1e-05)` missed it too, and is fixed.
+**How it showed.** `JOIN (VALUES (1e-05), (0.1)) v(share) USING (share)` matched neither `float`. `nullif(share, 1e-05)` missed it too.
 
-**Cause.** A number is respelled only if the syntax tree shows it inside a comparison. A joined query's column stays a `double`.
+**Cause.** A number was respelled only if the syntax tree showed it inside a comparison. A joined query's column stayed a `double`.
 
-**Not tried.** Respelling such columns. One may also be selected or computed with, where it must stay a `double`.
+**Fix.** The binder says whether a selected number reaches a comparison with a float, through whatever joins and queries. If so, it becomes the decimal that it spells, which is exact in its other uses too.
 
-**Test.** `ExactLiteralsTest.anExponentSpellsAFloatInNullif`. `anExponentSpellsAFloatInAJoin` is expected to fail.
+**Test.** `ExactLiteralsTest.anExponentSpellsAFloatInNullif` and `anExponentSpellsAFloatInAQuerysColumn`.
+
+**Cost.** Such a column prints as a decimal. A number with more than 19 digits on one side of the point is refused there, until `::FLOAT` or `::DOUBLE` follows it.

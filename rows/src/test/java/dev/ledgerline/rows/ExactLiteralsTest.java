@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.At;
+import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.MergeClauses;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -13,6 +14,7 @@ import dev.ledgerline.rows.source.TextOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -147,6 +149,9 @@ class ExactLiteralsTest {
                 "{a: half} <> {a: 0.50000001}",
                 "list_filter([0.50000001], lambda x: x = half) = []",
                 "half NOT IN (id, 0.50000001)",
+                "half NOT IN [id, 0.50000001]",
+                "EXISTS (FROM (SELECT 0.50000001 AS x) WHERE half < x AND id > x)",
+                "half < (SELECT 0.500_000_000_000_000_000_001)",
                 "half < 0.500_000_000_000_000_000_001");
     }
 
@@ -205,19 +210,66 @@ class ExactLiteralsTest {
     }
 
     @Test
-    @KnownBug(value = "exponent-in-a-joined-query", failsWith = "joins a float to its spelling")
-    void anExponentSpellsAFloatInAJoin() {
-        assertThat(select("EXISTS (FROM target JOIN (SELECT 1e-1 AS tenth) USING (tenth))"))
-                .as("joins a float to its spelling")
-                .isNotEmpty();
+    void anExponentSpellsAFloatInAQuerysColumn() {
+        assertAllHold(
+                "EXISTS (FROM target JOIN (SELECT 1e-1 AS tenth) USING (tenth))",
+                "EXISTS (FROM target NATURAL JOIN (VALUES (1e-05, 'a'), (0.1, 'b'), (1e3, 'c')) v(tenth, label))",
+                "EXISTS (FROM target JOIN (VALUES (1e-1)) v(x) ON tenth = x WHERE id / 20 = x AND x * x > 0)",
+                "EXISTS (WITH p AS (SELECT 1e-1 AS x) FROM p WHERE tenth BETWEEN x AND x)",
+                "(SELECT count(*) FROM target, unnest([1e-1, 2]) v(x) WHERE tenth = x) + 1 = 2",
+                "EXISTS (SELECT tenth FROM target INTERSECT SELECT 1e-1)",
+                "NOT EXISTS (FROM target JOIN (SELECT 5.0000001e-1 AS half) USING (half))",
+                "tenth = greatest(1e-1, 0) AND least(tenth, 1e-1) = tenth",
+                "EXISTS (FROM (SELECT 1e0 AS x) WHERE tenth * x > 1e-1 AND typeof(x) = 'DOUBLE')",
+                "EXISTS (FROM (SELECT 1e-1::DOUBLE AS x) WHERE tenth > x)");
     }
 
     @Test
-    @KnownBug(value = "literals-rounded-out-of-sight", failsWith = "the rows that equal a finer sum")
     void aSumWithAColumnIsNotRounded() {
-        assertThat(select("half * 4 = id + 0.00000001"))
-                .as("the rows that equal a finer sum")
-                .isEmpty();
+        assertAllHold(Stream.of(
+                        "half * 4 <> $ AND half * 4 < $ AND $ > half * 4",
+                        "half * 4 IS DISTINCT FROM $ AND 2::FLOAT <> $",
+                        "half * 4 NOT BETWEEN $ AND 3 AND $ NOT BETWEEN 0 AND half * 4",
+                        "half * 4 NOT IN ($, 0.1, id + 1) AND half * 4 NOT IN [$, 0.1]",
+                        "half * 4 NOT IN (SELECT $) AND half * 4 < ALL (SELECT $ FROM target)",
+                        "$ NOT IN (SELECT half * 4) AND $ NOT IN [half * 4]",
+                        "CASE half * 4 WHEN $ THEN false ELSE true END",
+                        "EXISTS (FROM (SELECT $ AS x) WHERE half * 4 < x AND x - id = 0.00000001)",
+                        "EXISTS (SELECT 1 FROM target HAVING max(half) * 4 < sum($))",
+                        "(SELECT half * 4 < $ FROM target GROUP BY half * 4 < $)",
+                        "list_filter([$], lambda x: x = half * 4) = []",
+                        "half * 4 < id + 0.000000000000000001 AND half * 4 > id - 0.000000000000000001",
+                        "half * 33554432 < id * 8388608 + 1",
+                        "pow(2, 63)::FLOAT > id + 9223372036854775805")
+                .map(condition -> condition.replace("$", "id + 0.00000001"))
+                .toArray(String[]::new));
+        assertThat(delete("half * 4 = id + 0.00000001").matchedRows()).isZero();
+        assertThat(merge("target.half * 18 < source.n + 0.00000001").matchedRows())
+                .isOne();
+        assertThat(select("n = 9")).hasSize(1);
+    }
+
+    @Test
+    void aComputedNumberMeansTheFloatThatItSpells() {
+        assertAllHold(
+                "tenth = id * 0.05 AND tenth = id * 0.0500000005 AND half = id * 0.25 AND half * 4 = id",
+                "tenth IN [id + 0.5, 0.1] AND tenth IN (SELECT id + 0.5 UNION SELECT 0.1)",
+                "tenth BETWEEN id / 40 AND 0.1 AND tenth IN (id / 3, 0.1) AND id * 0.05 BETWEEN tenth AND 0.1",
+                "(half = n + 1) IS NULL AND (half IN (n + 1, id)) IS NULL",
+                "half + random()::FLOAT BETWEEN id - 2 AND id + 0.5",
+                "(tenth, id) = (id * 0.05, 2) AND nullif(tenth, id * 0.05) IS NULL",
+                "EXISTS (FROM target JOIN (SELECT id * 0.05 AS tenth FROM target) USING (tenth))",
+                "typeof(half * (id + 0.00000001)) = 'FLOAT' AND half * (id + 0.00000001) = id - 1");
+    }
+
+    @Test
+    void aChangedComparisonKeepsItsName() {
+        List<String> names = new ArrayList<>();
+        try (Query query = Query.prepare(cluster.client, "SELECT half < id FROM target", At.newest())) {
+            query.read(rows -> names.add(rows.getMetaData().getColumnName(1)));
+        }
+
+        assertThat(names).containsExactly("(half < id)");
     }
 
     @Test
@@ -250,8 +302,11 @@ class ExactLiteralsTest {
                         "pow(id, 53) = 9007199254740993",
                         "pow(id, 53) IN [9007199254740993]",
                         "pow(id, 53) IN (SELECT 9007199254740993)",
-                        "half IN [id, 0.50000001]",
-                        "EXISTS (FROM (SELECT 0.50000001 AS x) WHERE half < x AND id > x)",
+                        "(half * 4, 1) = (id + 0.00000001, 1)",
+                        "nullif(half * 4, id + 0.00000001) IS NULL",
+                        "EXISTS (FROM target JOIN (SELECT id * 0.25 + 0.00000001 AS half FROM target) USING (half))",
+                        "EXISTS (SELECT half * 4 FROM target INTERSECT SELECT id + 0.00000001 FROM target)",
+                        "EXISTS (FROM target JOIN (VALUES (1e-30), (0.1)) v(tenth) USING (tenth))",
                         "EXISTS (FROM query('FROM target WHERE half < 0.50000001'))",
                         "wall IN (['2026-12-01 08:00:00+02']::TIMESTAMP[])"))
                 .allSatisfy(condition ->

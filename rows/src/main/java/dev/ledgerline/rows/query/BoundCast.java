@@ -29,7 +29,13 @@ record BoundCast(JsonNode operand, String from, JsonNode toType, boolean isImpli
                 case "COMPARE_GREATERTHANOREQUALTO", "COMPARE_LESSTHAN" -> operand == 1 ? MAY_ROUND_UP : MAY_ROUND_DOWN;
                 case "COMPARE_BETWEEN" ->
                     List.of(MUST_BE_EQUAL, MAY_ROUND_UP, MAY_ROUND_DOWN).get(operand);
-                case "contains", "list_contains", "array_contains", "list_has", "array_has" -> MUST_BE_EQUAL;
+                case "contains",
+                        "list_contains",
+                        "array_contains",
+                        "list_has",
+                        "array_has",
+                        "LOGICAL_INTERSECT",
+                        "LOGICAL_EXCEPT" -> MUST_BE_EQUAL;
                 default -> comparison.startsWith("COMPARE_") ? MUST_BE_EQUAL : UNCOMPARED;
             };
         }
@@ -81,13 +87,16 @@ record BoundCast(JsonNode operand, String from, JsonNode toType, boolean isImpli
             collect(operand, keepsRole ? role : Role.MUST_BE_EQUAL, "", casts);
             return;
         }
-        String name =
-                type.startsWith("COMPARE_") ? type : node.path("comparison").asText(functionOf(node));
+        String name = type.startsWith("COMPARE_") || type.startsWith("LOGICAL_")
+                ? type
+                : node.path("comparison").asText(functionOf(node));
         for (Map.Entry<String, JsonNode> part : node.properties()) {
             if (part.getKey().equals("children")) {
                 for (int i = 0; i < part.getValue().size(); i++) {
                     collect(part.getValue().path(i), Role.of(name, i), name, casts);
                 }
+            } else if (part.getKey().equals("expressions")) {
+                collect(part.getValue(), role, name, casts);
             } else {
                 collect(part.getValue(), Role.of(name, part.getKey().equals("right") ? 1 : 0), name, casts);
             }

@@ -24,6 +24,9 @@ public final class ExactLiterals {
 
     private static final Pattern EXPONENT = Pattern.compile("[\\d.][eE][-+]?\\d");
 
+    /** Stands for an exact conversion, whose own casts are not to be judged. */
+    private static final String SOME_DOUBLE = "sqrt(hash(n))";
+
     private ExactLiterals() {}
 
     /** The user's query, with the casts that make it exact. */
@@ -49,19 +52,24 @@ public final class ExactLiterals {
                 .map(BoundCast::allIn)
                 .orElse(List.of());
         casts.forEach(ExactLiterals::judge);
-        if (EXPONENT.matcher(sql).find() && casts.stream().anyMatch(FloatingNumbers.WIDENS_FLOAT)) {
-            Edits plain = FloatingNumbers.withoutExponents(engine, tree, standIns);
-            if (!plain.isEmpty()) {
-                JsonNode respelled = plain.applyTo(tree);
-                return changed(engine, Introspection.unparse(engine, respelled)).or(() -> Optional.of(respelled));
-            }
+        FloatComparisons comparisons = new FloatComparisons(engine, tree, standIns, casts);
+        Edits plainer = comparisons.inPairs();
+        if (plainer.isEmpty()
+                && EXPONENT.matcher(sql).find()
+                && casts.stream().anyMatch(FloatingNumbers.WIDENS_FLOAT)) {
+            plainer = FloatingNumbers.withoutExponents(engine, tree, standIns);
+        }
+        if (!plainer.isEmpty()) {
+            JsonNode respelled = new Syntax(engine).edited(tree, plainer);
+            return changed(engine, Introspection.unparse(engine, respelled)).or(() -> Optional.of(respelled));
         }
         if (casts.stream().noneMatch(FloatingNumbers::mayRound)) {
             return Optional.empty();
         }
-        Edits edits = FloatingNumbers.editsOf(engine, tree, standIns);
+        Edits edits = FloatingNumbers.editsOf(engine, tree, standIns.putAll(comparisons.converted(SOME_DOUBLE)));
         planOf(engine, standIns.putAll(edits).applyTo(tree)).ifPresent(ExactLiterals::requireNoneRounded);
-        return edits.isEmpty() ? Optional.empty() : Optional.of(edits.applyTo(tree));
+        edits.putAll(comparisons.converted(Numeral.FLOAT_OR_FINER));
+        return edits.isEmpty() ? Optional.empty() : Optional.of(new Syntax(engine).edited(tree, edits));
     }
 
     private static Optional<JsonNode> planOf(Engine engine, JsonNode tree) {

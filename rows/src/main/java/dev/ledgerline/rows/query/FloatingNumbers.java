@@ -5,11 +5,13 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.query.BoundCast.Role;
+import dev.ledgerline.rows.query.Numeral.Use;
 import dev.ledgerline.rows.query.Syntax.Edits;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -23,17 +25,24 @@ final class FloatingNumbers {
     /** Any function of a double would do. It tells a trial's own cast from the others. */
     private static final String MARK = "cbrt";
 
-    /** For a number that is computed from columns: the float that it spells, if any. */
-    private static final String FLOAT_OR_FINER = "list_transform([operand],"
-            + " lambda n: if(n::FLOAT::VARCHAR::DOUBLE = n::DOUBLE, n::FLOAT, n::DOUBLE))[1]";
+    /** Keeps an exact number and its type, but fails on one that a float would round. */
+    private static final String ONLY_FLOATS = """
+            if(%s <> n::FLOAT::DOUBLE, error('The number ' || n || ' would lose digits as a FLOAT. Compare it in a term of'
+                || ' its own, such as ON a.x = b.x, or cast it to FLOAT or DOUBLE.'), n)""".formatted(Numeral.FLOAT_OR_FINER);
 
     private static final Predicate<BoundCast> NARROWS =
             cast -> cast.to().equals("FLOAT") && !cast.from().equals("FLOAT");
     private static final Predicate<BoundCast> IS_OWN = cast -> cast.function().equals(MARK);
+    private static final Predicate<BoundCast> OF_EXACT_NUMBER =
+            IS_OWN.and(cast -> BoundCast.isExactNumber(cast.from()));
     static final Predicate<BoundCast> WIDENS_FLOAT =
             IS_OWN.negate().and(cast -> cast.from().equals("FLOAT") && cast.to().equals("DOUBLE"));
     private static final Predicate<BoundCast> ROUNDS_TO_DOUBLE =
             cast -> cast.to().equals("DOUBLE") && !cast.from().matches("FLOAT|DOUBLE");
+
+    static final Predicate<BoundCast> COMPARES_ROUNDED =
+            NARROWS.and(BoundCast::isForComparison).and(cast -> cast.literal() == null);
+    static final Predicate<BoundCast> COMPARES_WIDENED = WIDENS_FLOAT.and(BoundCast::isForComparison);
 
     /** Whether a cast changes a literal that is its own operand. */
     static final Predicate<BoundCast> ROUNDS_LITERAL = NARROWS.and(cast -> {
@@ -83,7 +92,20 @@ final class FloatingNumbers {
 
     /** Takes the exponents out of the numbers that are compared with a float, which then mean what they would without. */
     static Edits withoutExponents(Engine engine, JsonNode tree, Edits standIns) {
-        Predicate<Numeral> isDoubtful = numeral -> numeral.isDouble() && numeral.isComparedAsItIs();
+        Edits compared = respell(engine, tree, standIns, Use.COMPARED::equals, FloatingNumbers::spellAsOperands);
+        return compared.isEmpty()
+                ? respell(engine, tree, standIns, use -> use != Use.COMPUTED, FloatingNumbers::spellAsColumn)
+                : compared;
+    }
+
+    /** Tries each group of such doubles while the others are decimals, since any one would hide what the rest do. */
+    private static Edits respell(
+            Engine engine,
+            JsonNode tree,
+            Edits standIns,
+            Predicate<Use> uses,
+            BiConsumer<FloatingNumbers, Trial> judge) {
+        Predicate<Numeral> isDoubtful = numeral -> numeral.isDouble() && uses.test(numeral.use());
         Syntax syntax = new Syntax(engine);
         Edits asDecimals = new Edits().putAll(standIns);
         new Numerals(engine, tree)
@@ -91,16 +113,39 @@ final class FloatingNumbers {
                         .flatMap(List::stream)
                         .filter(isDoubtful)
                         .forEach(numeral -> asDecimals.put(numeral.node(), syntax.inside("0.5")));
-        Edits edits = new Edits();
-        bind(engine, asDecimals.applyTo(tree)).ifPresent(original -> {
-            FloatingNumbers numbers = new FloatingNumbers(engine, tree, asDecimals, original);
-            numbers.trialsOf(isDoubtful)
-                    .filter(trial -> numbers.meetsFloat(trial.binding) && !numbers.needsItsDouble(trial))
-                    .flatMap(trial -> trial.group.stream().filter(isDoubtful))
+        return bind(engine, asDecimals.applyTo(tree))
+                .map(original -> {
+                    FloatingNumbers numbers = new FloatingNumbers(engine, tree, asDecimals, original);
+                    numbers.trialsOf(isDoubtful).forEach(trial -> judge.accept(numbers, trial));
+                    return numbers.edits;
+                })
+                .orElseGet(Edits::new);
+    }
+
+    private void spellAsOperands(Trial trial) {
+        if (meetsFloat(trial.binding) && !needsItsDouble(trial)) {
+            trial.group.stream()
+                    .filter(numeral -> numeral.isDouble() && numeral.use() == Use.COMPARED)
                     .forEach(numeral ->
                             plainSpelling(numeral).ifPresent(text -> edits.put(numeral.node(), syntax.inside(text))));
+        }
+    }
+
+    /** A query's column may have other uses too, so it becomes a decimal, which is exact in all of them. */
+    private void spellAsColumn(Trial trial) {
+        if (gain(trial.binding, COMPARES_WIDENED) <= 0
+                || gain(trial.binding, NARROWS.and(BoundCast::isForComparison)) >= 0) {
+            return;
+        }
+        trial.group.stream().filter(Numeral::isDouble).forEach(numeral -> {
+            BigDecimal number =
+                    numeral.value().setScale(Math.max(1, numeral.value().scale()));
+            if (Math.max(number.scale(), number.precision() - number.scale()) > Numeral.MOST_DIGITS / 2) {
+                throw ExactLiterals.refusal(
+                        numeral.value().toString(), "digits", "DECIMAL", "Write ::FLOAT or ::DOUBLE after it.");
+            }
+            edits.put(numeral.node(), syntax.inside(number.toPlainString()));
         });
-        return edits;
     }
 
     /** Quotes hold a number of any size, but only as an operand itself. */
@@ -133,7 +178,35 @@ final class FloatingNumbers {
                     .filter(trial -> !meetsDoubleToo(trial))
                     .forEach(trial -> trial.group.forEach(this::spell));
         }
+        if (original.casts.stream().anyMatch(COMPARES_ROUNDED)) {
+            numerals.groups().forEach(this::guardComputations);
+        }
         return edits;
+    }
+
+    /** For those that are still rounded for a comparison, as in {@code USING}, where no operand could be converted. */
+    private void guardComputations(List<Numeral> group) {
+        if (computationsOf(group).isEmpty()) {
+            return;
+        }
+        for (List<JsonNode> results : List.of(computationsOf(group), computationsOf(numerals.withRepeats(group)))) {
+            Optional<Binding> trial = bindAsDoubles(results);
+            if (trial.isPresent()) {
+                if (gain(trial.get(), COMPARES_ROUNDED) < 0 && gain(trial.get(), OF_EXACT_NUMBER) > 0) {
+                    results.forEach(result -> edits.put(result, syntax.inside(Syntax.applying(ONLY_FLOATS))));
+                }
+                return;
+            }
+        }
+    }
+
+    private List<JsonNode> computationsOf(List<Numeral> group) {
+        return group.stream()
+                .filter(numeral -> !edits.has(numeral.node())
+                        && numeral.enclosing().stream().noneMatch(edits::has))
+                .flatMap(numeral -> numeral.computation().stream())
+                .filter(result -> !standIns.has(result))
+                .toList();
     }
 
     private Stream<Trial> trialsOf(Predicate<Numeral> isDoubtful) {
@@ -179,14 +252,14 @@ final class FloatingNumbers {
                     group.stream().map(numeral -> numeral.enclosing().get(at)).toList();
             if (bindAsDoubles(results)
                     .filter(trial -> meetsFloat(trial) && isHarmless(trial))
-                    .filter(trial -> gain(trial, IS_OWN.and(cast -> BoundCast.isExactNumber(cast.from()))) > 0)
+                    .filter(trial -> gain(trial, OF_EXACT_NUMBER) > 0)
                     .isPresent()) {
                 outermost = results;
             } else if (!outermost.isEmpty()) {
                 break;
             }
         }
-        outermost.forEach(result -> edits.put(result, syntax.inside(FLOAT_OR_FINER)));
+        outermost.forEach(result -> edits.put(result, syntax.inside(Syntax.applying(Numeral.FLOAT_OR_FINER))));
         return !outermost.isEmpty();
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.rows.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,18 @@ import org.jspecify.annotations.Nullable;
 record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
     /** Of a decimal. */
     static final int MOST_DIGITS = 38;
+
+    /** In SQL, {@link #spellsAFloat} of an exact {@code n} whose nearest double is no float. */
+    private static final String SPELLS_NEAREST = """
+            (n::FLOAT::VARCHAR::DOUBLE = n::DOUBLE OR abs(n::FLOAT::DOUBLE - n::DOUBLE)
+                < 0.999 * pow(0.1, length(rtrim(split_part(n::VARCHAR, '.', 2), '0'))))""";
+
+    /** In SQL, the float that an exact {@code n} spells, or else {@link #amongFloats}. */
+    static final String FLOAT_OR_FINER =
+            """
+            CASE WHEN n::FLOAT::DOUBLE <> n::DOUBLE THEN if(%1$s, n::FLOAT::DOUBLE, n::DOUBLE)
+                WHEN (abs(n::DOUBLE) < 1e15 AND n = trunc(n)) OR n = %2$s THEN n::DOUBLE
+                ELSE nextafter(n::DOUBLE, if(coalesce(n > %2$s, n < 0), 1e300, -1e300)) END""".formatted(SPELLS_NEAREST, "TRY(cast_to_type(printf('%.38f', n::DOUBLE), n))");
 
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
 
@@ -38,21 +51,36 @@ record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
                 && node.at("/literal/text").asText().matches(".*[eE].*");
     }
 
-    /** Whether it stands in a comparison, with no cast or computation in between. */
-    boolean isComparedAsItIs() {
+    /** What becomes of it before any cast or computation. */
+    enum Use {
+        COMPARED,
+        /** It is a query's column. */
+        SELECTED,
+        COMPUTED
+    }
+
+    Use use() {
+        boolean isSelected = false;
         for (JsonNode expression : enclosing) {
             String name = expression
                     .path("function_name")
                     .asText(expression.path("type").asText());
             if (name.matches("COMPARE_.*|.*contains|nullif")
                     || expression.path("subquery_type").asText().equals("ANY")) {
-                return true;
+                return Use.COMPARED;
+            } else if (name.equals("SUBQUERY")) {
+                isSelected = true;
             } else if (!name.matches(
-                    "list_value|row|struct_pack|unnest|SUBQUERY|CASE_EXPR|OPERATOR_COALESCE|ARRAY_CONSTRUCTOR")) {
-                return false;
+                    "list_value|row|struct_pack|unnest|greatest|least|CASE_EXPR|OPERATOR_COALESCE|ARRAY_CONSTRUCTOR")) {
+                return isSelected ? Use.SELECTED : Use.COMPUTED;
             }
         }
-        return false;
+        return Use.SELECTED;
+    }
+
+    /** The outermost of the sums and the like that it is a term of. */
+    Optional<JsonNode> computation() {
+        return enclosing.stream().takeWhile(Numerals::isArithmetic).reduce((inner, outer) -> outer);
     }
 
     boolean isFinerThanFloat() {

@@ -152,7 +152,7 @@ final class Numerals {
     }
 
     /** What is left of a node without its places in the text and the values of its numbers. */
-    private static String formOf(JsonNode node, boolean withQualifiers) {
+    static String formOf(JsonNode node, boolean withQualifiers) {
         if (literalOf(node) != null) {
             return "?";
         } else if (!withQualifiers && node.has("column_names")) {

@@ -5,10 +5,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Spells changed copies of DuckDB's syntax trees. */
 final class Syntax {
@@ -49,6 +52,7 @@ final class Syntax {
     }
 
     private static final String SELECT = "SELECT ";
+    private static final String SELECTED = "/statements/0/node/select_list";
 
     private final Engine engine;
     private final Map<String, JsonNode> templates = new HashMap<>();
@@ -58,13 +62,66 @@ final class Syntax {
     }
 
     static JsonNode firstSelected(JsonNode statement) {
-        return statement.at("/statements/0/node/select_list/0");
+        return statement.at(SELECTED).path(0);
     }
 
     /** The column that a node names, without its table, or else nothing. */
     static String columnOf(JsonNode node) {
         JsonNode names = node.path("column_names");
         return names.path(names.size() - 1).asText();
+    }
+
+    /** A node and all below it. */
+    static Stream<JsonNode> nodesOf(JsonNode tree) {
+        List<JsonNode> nodes = new ArrayList<>(List.of(tree));
+        for (int i = 0; i < nodes.size(); i++) {
+            nodes.get(i).valueStream().filter(JsonNode::isContainerNode).forEach(nodes::add);
+        }
+        return nodes.stream();
+    }
+
+    /** Whether it has a column or a query. */
+    static boolean varies(JsonNode node) {
+        return node.findValue("column_names") != null || node.findValue("cte_map") != null;
+    }
+
+    static boolean mayBeRandom(JsonNode expression) {
+        return nodesOf(expression)
+                .anyMatch(node -> node.hasNonNull("sample")
+                        || node.path("function_name").asText().matches("(?i).*(random|uuid).*"));
+    }
+
+    /** A template that computes its operand once, as the {@code n} of a formula. */
+    static String applying(String formula) {
+        return "list_transform([operand], lambda n: " + formula + ")[1]";
+    }
+
+    /** A changed copy of a statement, whose columns keep the names that they have from their expressions. */
+    JsonNode edited(JsonNode statement, Edits edits) {
+        JsonNode changed = edits.applyTo(statement);
+        JsonNode before = statement.at(SELECTED);
+        for (int i = 0; i < before.size(); i++) {
+            JsonNode column = changed.at(SELECTED).path(i);
+            if (column.path("alias").asText().isEmpty()
+                    && !column.equals(before.path(i))
+                    && !column.findValuesAsText("class").contains("STAR")) {
+                named(column, spellExpression(before.path(i)));
+            }
+        }
+        return changed;
+    }
+
+    ObjectNode expression(String sql) {
+        return firstSelected(parse(SELECT + sql)).deepCopy();
+    }
+
+    /** Replaces a query of one column by one that has that as the template's {@code operand}. */
+    UnaryOperator<JsonNode> selecting(String template) {
+        JsonNode select =
+                parse(SELECT + template + " FROM (SELECT 1) t(operand)").at("/statements/0");
+        return query -> new Edits()
+                .put(select.at("/node/from_table/subquery"), one -> query)
+                .applyTo(select);
     }
 
     /** Puts an expression in the place of the template's {@code operand}. The whole takes its alias. */
