@@ -1,6 +1,6 @@
 # `append` took rows for titles, and a last null for padding
 
-Fixed, but for the case of `WholeFileTest.aLoneWordAboveCodesIsNotDropped`, which is expected to fail. Listed as field/05 and J10. Breaks W21.
+Fixed. Listed as field/05 and J10. Breaks W21.
 
 **Found by** the author, and shown by an independent model tester.
 
@@ -8,12 +8,13 @@ Fixed, but for the case of `WholeFileTest.aLoneWordAboveCodesIsNotDropped`, whic
 
 **Cause.** Both forms have two readings, and the reader chose the likelier.
 
-**Fix.** A row above the header that the table could store is refused, unless `--title-rows` says that it is a title, or two things show it: an empty row under it, and words where the first rows all have codes. A blank line in a file of one column needs `--empty-rows` wherever it stands. A merge that inserts nothing skips it, since both readings then give the same result.
+**Fix.** A row above the header that the table could store is refused, unless `--title-rows` says that it is a title. A blank line in a file of one column needs `--empty-rows` wherever it stands. A merge that inserts nothing skips it, since both readings then give the same result.
 
-**Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused`, `rowsAboveAnEmptyRowAndTheHeaderAreNotDropped` and `aBlankLineAtTheEndOfTheOnlyColumnMayBeANull`; `ConditionalMergeTest.blankLinesInAListOfKeysMatterOnlyToAMergeThatInserts`.
+**Test.** `WholeFileTest.aRowThatMayBeMisplacedIsRefused`, `aLoneWordAboveCodesIsNotDropped`, `rowsAboveAnEmptyRowAndTheHeaderAreNotDropped` and `aBlankLineAtTheEndOfTheOnlyColumnMayBeANull`; `ConditionalMergeTest.blankLinesInAListOfKeysMatterOnlyToAMergeThatInserts`.
 
-**Cost.** Such files need an option. So does a spreadsheet's title above a first column of names.
+**Cost.** Such files need an option. So does a spreadsheet's title above a first column of text, if the other columns allow nulls.
 
-**Tried and failed.** At first the empty row alone made a title, so `A17,` above it was still dropped.
+**Tried and failed.** At first the empty row alone made a title, so `A17,` above it was still dropped. Then it also took words above a column of codes, which dropped `Oslo,`.
+Two cases in `WholeFileTest` had such a title, and now have one that cannot be a row.
 
 **Not chosen.** Looking whether the file is sorted: a sort by any other column also moves rows with empty cells to the top.

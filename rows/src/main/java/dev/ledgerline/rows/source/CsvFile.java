@@ -56,21 +56,14 @@ final class CsvFile extends TextFile {
 
     private void skipTitles(CsvReader rows) throws IOException {
         CsvHeader header = new CsvHeader(layout().header(), find, options);
-        List<List<@Nullable String>> sample = sample(separator());
-        List<List<@Nullable String>> above = sample.subList(0, layout().headerRow());
-        List<List<@Nullable String>> below = sample.stream()
-                .skip(above.size() + 1L)
-                .filter(row -> CsvLayout.filled(row) > 0 && !header.isLike(row) && TotalRows.labelIn(row) < 0)
-                .toList();
-        boolean holdsCodes = !below.isEmpty() && below.stream().allMatch(CsvFile::startsWithCode);
+        List<List<@Nullable String>> above = sample(separator()).subList(0, layout().headerRow());
         List<Long> filled = above.stream().map(CsvLayout::filled).toList();
         titleRows = filled.size() - Collections.frequency(filled, 0L);
         int titles = 0;
         for (int i = 0; i < above.size(); i++) {
             next(rows);
             if (filled.get(i) > 0 && ++titles > options.csv().titleRows()) {
-                boolean isUnlikeData = holdsCodes && !startsWithCode(above.get(i));
-                header.requireTitle(rows.cells(), isUnlikeData && i < filled.lastIndexOf(0L), titleRows);
+                header.requireTitle(rows.cells(), titleRows);
             }
         }
         mayBeOneColumn = titleRows > options.csv().titleRows()
@@ -79,13 +72,6 @@ final class CsvFile extends TextFile {
                 || above.stream()
                         .allMatch(row -> row.get(0) == null
                                 || COMMENT.matcher(row.get(0)).lookingAt());
-    }
-
-    private static boolean startsWithCode(List<@Nullable String> row) {
-        String cell = row.get(0);
-        return cell != null
-                && cell.chars().anyMatch(Character::isDigit)
-                && cell.strip().chars().noneMatch(Character::isWhitespace);
     }
 
     private boolean next(CsvReader rows) throws IOException {

@@ -42,19 +42,18 @@ final class CsvHeader {
     /**
      * Refuses a row above the header that may be data, as after sorting a file or joining two.
      *
-     * @param isSetApart whether it is unlike the values below, and an empty row lies between it and the header
      * @param titles how many rows with text lie above the header
      */
-    void requireTitle(List<@Nullable String> row, boolean isSetApart, int titles) {
+    void requireTitle(List<@Nullable String> row, int titles) {
         long filled = CsvLayout.filled(row);
         boolean isCrowded = filled > 2 && 2 * filled > columns.size();
-        if (isCrowded || (filled > 0 && row.size() >= names.size() && mayBeData(row, filled, isSetApart))) {
+        if (isCrowded || (filled > 0 && row.size() >= names.size() && mayBeData(row, filled))) {
             throw new BadValue("this row lies above the header. Move the header to the top, or pass --title-rows "
                     + titles + " if the rows above it are titles.");
         }
     }
 
-    private boolean mayBeData(List<@Nullable String> row, long filled, boolean isSetApart) {
+    private boolean mayBeData(List<@Nullable String> row, long filled) {
         if (filled >= named && ++fullTitles > 1) {
             return true;
         }
@@ -71,7 +70,7 @@ final class CsvHeader {
                 isFirst = false;
             }
         }
-        return filled > 1 || named == 1 || (!isSetApart && !requiresValue(1)) || ++loneTitles > MOST_LONE_TITLES;
+        return filled > 1 || named == 1 || !requiresValue(1) || ++loneTitles > MOST_LONE_TITLES;
     }
 
     /** How many cells a row needs to reach the last name. */

@@ -50,7 +50,7 @@ class WholeFileTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             a long; b string   | Shipments, December~a,b~1,x~2,y
             a long; b string   | Exported,2026-12-01~~a,b~1,x~2,y
-            a string; b string | Shipments,~Depot 7,~,~a,b~1,x~2,y
+            a long; b string   | Shipments,~Depot 7,~,~a,b~1,x~2,y
             a string; b string | ^a,b~1,x~^a,b~2,y
             a string; b string | ^"a","b"~1,x~^"A","B"~2,y
             a string; b string | a→b~1→"x"~2→y
@@ -71,7 +71,7 @@ class WholeFileTest {
             a long; b long; c long; d long   | 1,,,~a,b,c,d             | above the header
             a date; b string                 | 1/2/26,x~2/2/26,y~a,b    | above the header
             a string; b string               | A17,~B20,~a,b~d31,late   | --title-rows 2
-            a string; b long                 | Report,~,~A17,~a,b~d31,1 | line 3: this row lies above the header
+            a string; b long                 | Report~,~A17,~a,b~d31,1  | line 3: this row lies above the header
             a string; b string               | A,~B,~C,~D,~E,~a,b       | above the header
             a string; b string               | a,b~1,x~b,a~y,2          | the header in another order
             a string; b string               | a,b~1,x~^2,y             | starts with a byte order mark
@@ -411,7 +411,6 @@ class WholeFileTest {
     }
 
     @Test
-    @KnownBug(value = "rows-taken-for-titles-and-padding", failsWith = "the refusal of a word that may be a row")
     void aLoneWordAboveCodesIsNotDropped() {
         String text = "Oslo,~,~a,b~d31,late~e42,lost~f53,late";
 
