@@ -89,7 +89,11 @@ class Fixture:
     def commit(self, file: Path, stats: object, partition: dict[str, object]) -> Path:
         values = {name: text_of(value) for name, value in partition.items()}
         action = {"path": file.name, "size": file.stat().st_size, "partitionValues": values}
-        call("POST", self.name + "/commits", {"add": action | ({"stats": json.dumps(stats, default=float)} if stats else {})})
+        call(
+            "POST",
+            self.name + "/commits",
+            {"add": action | ({"stats": json.dumps(stats, default=float)} if stats else {})},
+        )
         return file
 
     def load(self) -> Table:
@@ -247,6 +251,17 @@ class FloatsTest(unittest.TestCase):
         for table in self.tables([1.0, float("nan")]):
             for where in ("kg = 1", "kg > 0", "kg in (1, 2)", "kg is not nan", "kg is not null"):
                 self.assertEqual([task.delete_files for task in table.scan(where).plan_files()], [set()], where)
+
+    def test_an_append_is_refused_if_its_partitions_differ_only_in_the_sign_of_a_zero(self) -> None:
+        for name, kind in (("float", pa.float32()), ("double", pa.float64())):
+            table = Fixture({"id": "long", "kg": name, "port": "string"}, ["kg", "port"])
+            call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+            zeros = pa.table({"id": [1, 2], "kg": pa.array([0.0, -0.0], kind)})
+
+            alike = zeros.append_column("port", pa.nulls(2, pa.string()))
+            self.assertRaisesRegex(BadRequestError, "both 0.0 and -0.0", table.load().append, alike)
+            table.load().append(zeros.append_column("port", pa.array(["0.0", "-0.0"])))
+            self.assertEqual(table.load().scan().count(), 2)
 
     def test_a_list_finds_its_zero(self) -> None:
         for table in self.tables([0.0, 0.0], [-1.0, 0.0, 1.0]):

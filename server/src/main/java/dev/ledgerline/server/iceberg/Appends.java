@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the appends of Iceberg's writers. They know no rule of the table's, so each file's footer is checked first. */
@@ -60,7 +61,9 @@ record Appends(Resources resources, WaitingThreads readers) {
             Store folder = own.isRemote() ? Stores.open(info.location()) : own;
             NullLists nullLists = isPyIceberg && !request.statesNoNullLists() ? new NullLists(info) : null;
             Batches batches = new Batches(info, folder, builder, nullLists);
-            new Manifests(folder, info.definition().partitionColumns()).forEachAdded(request.snapshots(), batches::add);
+            Consumer<Added> check = isPyIceberg ? new ZeroPartitions(info)::requireNoTwin : file -> {};
+            new Manifests(folder, info.definition().partitionColumns())
+                    .forEachAdded(request.snapshots(), check.andThen(batches::add));
             batches.flush();
             return builder.finish();
         }
