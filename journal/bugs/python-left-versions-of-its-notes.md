@@ -1,13 +1,15 @@
-# In a versioned bucket, Python's appends leave versions of their notes
+# In a versioned bucket, Python's appends left versions of their notes
 
-Open.
+Fixed.
 
 **Found by** the author, and shown by an independent model tester (`verification/finds/clients/23`).
 
 **How it showed.** Each append left its note and a delete marker under `_staging/`, also after a vacuum.
 
-**Cause.** pyarrow deletes without a version's id, and vacuum lists only the notes that are visible.
+**Cause.** pyarrow deletes without a version's id, and vacuum listed only the notes that were visible.
 
-**Not tried.** Having vacuum list the markers under `_staging/write-`, which needs a new call in every store. No row is at risk.
+**Fix.** Vacuum lists the delete markers under `_staging/write-`, and deletes those notes with all their versions.
 
-**Test.** `VersionedBucketTest.vacuumDeletesTheVersionsOfANoteThatAMarkerHides`, which is expected to fail.
+**Test.** `VersionedBucketTest.vacuumDeletesTheVersionsOfANoteThatAMarkerHides`.
+
+**Cost.** In a versioned bucket, one more listing for each vacuum.

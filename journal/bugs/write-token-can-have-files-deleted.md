@@ -8,15 +8,16 @@ Fixed for all but data files. Listed as admin/21 and J36.
 
 **Cause.** Vacuum took the log's word that a path was a data file, and so lent its rights in the store to whoever could commit.
 
-**Fix.** A table records, as the feature `token-paths`, that a token has committed files. From then on vacuum leaves every path under `_delta_log/`, and every file that neither ends in `.parquet` nor begins and ends
-as Parquet does. It judges when it deletes, since a path can be committed before its file exists. Without tokens nothing changes: there every caller may drop the table.
+**Fix.** A table records, as the feature `token-paths`, that a token has committed files. From then on vacuum leaves every path under `_delta_log/`, and every file that neither ends in `.parquet` nor holds
+Parquet. One that is cut short is known by the page header after its first four bytes. It judges when it deletes, since a path can be committed before its file exists. Without tokens nothing changes: there every caller may drop the table.
 
 **What remains.** Any Parquet file in the folder can be committed as the table's data, and a `write` token may remove the table's data. The store names no owner by which to tell such files apart.
 Removals from before this release are judged so only once a token has committed again.
 
 **Rejected.** Comparing the size with the entry's: at the commit, the refusals would let a token search for the size, and removal records do not keep it.
+Sparing files that were stored long before their commit: a table's own registered files would then stay for good, and a new file would still be open to it.
 
 **Test.** `OtherFilesTest`. It replaces `StoreDatesTest.aStrangersFileSurvivesBeingAddedAndRemoved`, which committed without a token.
 `aStrangersParquetFileSurvivesBeingAddedAndRemoved` is expected to fail.
 
-**Cost.** Up to three requests for each dead file of another name. Such a file stays if it is cut short, and so do its versions behind a bucket's delete marker. Vacuum logs how many it left.
+**Cost.** Up to three requests for each dead file of another name. An empty one stays, since it may be the operator's marker and takes no room. So do the versions of one behind a bucket's delete marker. Vacuum logs how many it left.

@@ -682,6 +682,19 @@ class LogReplayTest {
     }
 
     @Test
+    void alsoIfItIsRefusedForDeltasLog() throws IOException {
+        Path file = importFile(1, "a");
+        Files.delete(spare("a"));
+        Files.delete(workspace.tableFolder().resolve("_ledgerline/imports-linked"));
+        commit(2, METADATA.replace("long", "void"));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("void");
+        Files.delete(file);
+
+        assertThat(planned("a")).hasContent("1");
+    }
+
+    @Test
     void aSpareCanBeCommittedAsPlannedAndGoesWithItsExpiredRemoval() throws IOException {
         Files.delete(importFile(1, "a"));
         Path kept = importFile(2, "b");
@@ -731,6 +744,7 @@ class LogReplayTest {
     void vacuumListsALinkThatIsAllThatIsLeftOfItsFile() throws IOException {
         Files.delete(importFile(1, "a"));
         importFile(2, "b");
+        Map<String, JsonNode> entries = workspace.files();
         commitToTable(remove("a", 0), remove("b", 0));
         workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).alter(new TableChange(null, Duration.ZERO)));
         String link = workspace.tableFolder().relativize(spare("a")).toString();
@@ -745,6 +759,9 @@ class LogReplayTest {
         assertThat(spare("a")).exists();
         assertThat(vacuum(false)).containsExactly(link);
         assertThat(spare("a")).doesNotExist();
+        assertThatThrownBy(() -> commitToTable("{'add':" + entries.get("a") + "}"))
+                .hasMessageContaining("vacuum has deleted");
+        commitToTable("{'add':" + entries.get("b") + "}");
     }
 
     private List<String> vacuum(boolean dryRun) {

@@ -113,6 +113,22 @@ final class Deletions {
                         versionsOf(absent).stream().map(Version::key).distinct().toList());
     }
 
+    List<String> listHidden(String prefix) {
+        return keepsVersions() ? explainingRefusal(() -> markedUnder(prefix)) : List.of();
+    }
+
+    private List<String> markedUnder(String prefix) {
+        List<String> keys = new ArrayList<>();
+        ListObjectVersionsResponse page = bucket.listVersions(prefix, "", null, Bucket.MOST_KEYS);
+        while (true) {
+            page.deleteMarkers().stream().filter(marker -> marker.isLatest()).forEach(marker -> keys.add(marker.key()));
+            if (!page.isTruncated() || keys.size() >= Bucket.MOST_KEYS) {
+                return keys;
+            }
+            page = bucket.listVersions(prefix, page.nextKeyMarker(), page.nextVersionIdMarker(), Bucket.MOST_KEYS);
+        }
+    }
+
     private boolean deleteVersions(List<String> keys) {
         return explainingRefusal(() -> remove(versionsOf(keys)));
     }

@@ -208,6 +208,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public List<String> listHidden(String start) {
+        return deletions.listHidden(start);
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return deletions.hiddenAmong(possible(absent));
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.Store;
@@ -148,7 +147,6 @@ class VersionedBucketTest {
     }
 
     @Test
-    @KnownBug(value = "python-left-versions-of-its-notes", failsWith = "the versions after vacuum")
     void vacuumDeletesTheVersionsOfANoteThatAMarkerHides() {
         String note = "t/_staging/write-000000000000001-" + new UUID(0, 1);
         try (TestResources resources = TestResources.create(96 << 20)) {

@@ -83,7 +83,7 @@ final class BackupFolder {
 
     Manifest manifest(long number) {
         String name = manifestName(number);
-        Manifest manifest = Envelope.BACKUP.read(store, name, Manifest.class);
+        Manifest manifest = read(Envelope.BACKUP, Envelope.FORMAT_3_BACKUP, name, Manifest.class);
         if (manifest == null) {
             throw CorruptException.missing(name);
         }
@@ -121,7 +121,7 @@ final class BackupFolder {
         for (var numbers = numbers(PROGRESS).iterator(); numbers.hasNext(); ) {
             String name = PROGRESS + Ordinals.descending(numbers.nextLong());
             try {
-                SavedIndex progress = Envelope.COPY_INDEX.read(store, name, SavedIndex.class);
+                SavedIndex progress = read(Envelope.COPY_INDEX, Envelope.FORMAT_3_COPY_INDEX, name, SavedIndex.class);
                 if (progress != null) {
                     return progress.index();
                 }
@@ -137,6 +137,13 @@ final class BackupFolder {
         while (!Envelope.COPY_INDEX.create(store, PROGRESS + Ordinals.descending(number), new SavedIndex(index))) {
             number++;
         }
+    }
+
+    private <T> @Nullable T read(Envelope kind, Envelope formerKind, String name, Class<T> type) {
+        byte[] bytes = store.read(name);
+        return bytes == null
+                ? null
+                : (Envelope.kindOf(bytes) == formerKind ? formerKind : kind).open(name, bytes, type);
     }
 
     private LongStream numbers(String series) {

@@ -26,7 +26,7 @@ record EntriesSince(@Nullable Manifest last, Storage backups, TableImage image, 
     enum Fate {
         /** It is the entry whose file was copied. */
         KEPT,
-        /** A commit has brought new rows under its path. */
+        /** A commit, or another table, has brought new rows under its path. */
         REPLACED,
         UNKNOWN
     }
@@ -34,7 +34,10 @@ record EntriesSince(@Nullable Manifest last, Storage backups, TableImage image, 
     /** For files in path order. Those of unknown fate may be left out. */
     Map<String, Fate> of(List<FileWalk.File> files) {
         Map<String, Fate> fates = new HashMap<>();
-        if (last == null || !last.image().tableId().equals(image.tableId())) {
+        if (last == null) {
+            return fates;
+        } else if (!last.image().tableId().equals(image.tableId())) {
+            files.forEach(file -> fates.put(file.path(), Fate.REPLACED));
             return fates;
         }
         KeyBatch paths = new KeyBatch(files.size());
@@ -46,12 +49,36 @@ record EntriesSince(@Nullable Manifest last, Storage backups, TableImage image, 
                             && Objects.equals(
                                     copied.get(file.path()), file.copy().checksum()))
                     .forEach(file -> fates.put(file.path(), Fate.KEPT));
-            return log.forEachCommitBetween(last.image(), image, commit -> note(commit, paths, fates))
-                    ? fates
-                    : Map.of();
-        } catch (CorruptException cleanedUpOrDamaged) {
+            return noteCommits(last, paths, fates) ? fates : redatedSince(last, paths);
+        } catch (CorruptException damaged) {
             return Map.of();
         }
+    }
+
+    /** Returns whether the log still has them all. */
+    private boolean noteCommits(Manifest backup, KeyBatch paths, Map<String, Fate> fates) {
+        try {
+            return log.forEachCommitBetween(backup.image(), image, commit -> note(commit, paths, fates));
+        } catch (CorruptException cleanedUpOrDamaged) {
+            return false;
+        }
+    }
+
+    /** Only a commit changes an entry's date. */
+    private Map<String, Fate> redatedSince(Manifest backup, KeyBatch paths) {
+        Map<String, Long> then = datesIn(backup.image(), paths);
+        Map<String, Fate> fates = new HashMap<>();
+        datesIn(image, paths)
+                .forEach((path, now) ->
+                        fates.put(path, then.getOrDefault(path, now).equals(now) ? Fate.UNKNOWN : Fate.REPLACED));
+        return fates;
+    }
+
+    private Map<String, Long> datesIn(TableImage version, KeyBatch paths) {
+        Map<String, Long> dates = new HashMap<>();
+        backups.open(version.files())
+                .forEach(run -> find(run, paths, entry -> dates.put(entry.path(), entry.modificationTime())));
+        return dates;
     }
 
     private Map<String, Integer> checksumsIn(Manifest backup, KeyBatch paths) {

@@ -17,6 +17,7 @@ import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,13 +196,17 @@ public final class Recover {
     private void copy(Source.@Nullable Original original, Store folder, String path) {
         if (original == null) {
             tally.leftOut(1);
-        } else if (new StoredFile(folder, path, original.file().size()).isThere()) {
+        } else if (Names.isValid(path) && folder.size(path) >= 0) {
             requireSame(original, new StoredFile(folder, path, original.file().size()));
             // An earlier attempt may have died before it was durable.
             folder.makeDurable(path);
         } else {
             try {
-                copySound(original, folder, path);
+                if (copySound(original, folder, path) == null) {
+                    requireSame(
+                            original,
+                            new StoredFile(folder, path, original.file().size()));
+                }
                 tally.copied(original.file().size());
             } catch (StoredFile.Unsound problem) {
                 tally.unsound(problem);
@@ -210,6 +215,9 @@ public final class Recover {
     }
 
     private void requireSame(Source.Original original, StoredFile copy) {
+        if (!copy.isThere()) {
+            throw new StaleCopy(copy.location());
+        }
         Integer checksum = original.checksum();
         try {
             checksum = checksum != null ? checksum : original.file().checksum(copier.check());
@@ -222,12 +230,13 @@ public final class Recover {
         }
     }
 
-    private void copySound(Source.Original original, Store folder, String path) {
+    /** Null if the name was taken. */
+    private @Nullable Integer copySound(Source.Original original, Store folder, String path) {
         Integer checksum = original.checksum();
         try {
-            original.file().copyTo(folder, path, copier.check(), checksum);
+            return original.file().copyTo(folder, path, copier.check(), checksum);
         } catch (StoredFile.Unsound problem) {
-            original.spares().get().stream()
+            return original.spares().get().stream()
                     .filter(spare -> checksum != null && spare.has(checksum))
                     .findFirst()
                     .orElseThrow(() -> problem)

@@ -1,6 +1,11 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.Position;
+import dev.ledgerline.api.SpareRoot;
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cache.ImportedFiles;
+import dev.ledgerline.core.cache.SpareNotes;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.run.EntryCursor;
@@ -16,6 +21,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
+import dev.ledgerline.core.store.Store;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -60,6 +67,12 @@ final class VacuumCheck {
         if (!hasCheckedFolder && adds.size() > 0 && table.log().copyWatch().mayBeReplaced() && mayHaveFiles(state)) {
             lookForFiles(
                     VacuumCheck::allRows, "which has no file. The table's folder may have been replaced by a copy");
+        }
+        if (!hasCheckedFolder && table.positions().incarnation().isEmpty()) {
+            Format1Entries old = new Format1Entries(table, state);
+            if (addRuns.stream().anyMatch(run -> !old.rowsIn(run).isEmpty()) && mayHaveFiles(state)) {
+                lookForFiles(old::rowsIn, "which has no file. An earlier release's vacuum may have deleted it");
+            }
         }
         hasCheckedFolder = true;
         ForgottenPaths forgotten = unanswered(state);
@@ -102,7 +115,6 @@ final class VacuumCheck {
                 .orElse(true);
     }
 
-    /** Vacuum deletes nothing under an imported root. */
     private static boolean isInFolder(EntryCursor entry) {
         return (entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(entry.path());
     }
@@ -206,12 +218,15 @@ final class VacuumCheck {
             EntryCursor entries = table.storage().runs().open(run).entries(rows.apply(run));
             for (boolean more = entries.advance(); more; ) {
                 List<String> batch = new ArrayList<>();
-                for (; more && batch.size() < FILES_AT_ONCE; more = entries.advance()) {
-                    if (isInFolder(entries)) {
-                        batch.add(entries.path());
+                List<String> imported = new ArrayList<>();
+                for (; more && batch.size() + imported.size() < FILES_AT_ONCE; more = entries.advance()) {
+                    if (Names.isValid(entries.path())) {
+                        (isInFolder(entries) ? batch : imported).add(entries.path());
                     }
                 }
-                String absent = anyAbsent(batch);
+                String absent = Stream.concat(absentAmong(batch, table.dataFiles()), unreadableAmong(imported))
+                        .findFirst()
+                        .orElse(null);
                 if (absent != null) {
                     return absent;
                 }
@@ -220,11 +235,22 @@ final class VacuumCheck {
         return null;
     }
 
-    private @Nullable String anyAbsent(List<String> paths) {
+    /** Vacuum can have taken an imported file only from a table that keeps spares. */
+    private Stream<String> unreadableAmong(List<String> imported) {
+        Store folder = table.dataFiles();
+        if (imported.isEmpty() || !new SpareNotes(folder).areSparesComplete()) {
+            return Stream.empty();
+        }
+        TableDefinition definition = table.head().peek().definition();
+        ImportedFiles files = ImportedFiles.of(definition, folder.location());
+        return absentAmong(imported, folder.under(SpareRoot.folderFor(Objects.requireNonNull(definition.root()))))
+                .filter(path -> Stores.open(files.rootOf(path)).size(path) < 0);
+    }
+
+    private Stream<String> absentAmong(List<String> paths, Store folder) {
         Set<String> absent = new LinkedHashSet<>(paths);
-        ListedDates.findAll(
-                        paths, table.dataFiles(), table.storage().resources().cores())
+        ListedDates.findAll(paths, folder, table.storage().resources().cores())
                 .forEach(file -> absent.remove(file.name()));
-        return absent.stream().findFirst().orElse(null);
+        return absent.stream();
     }
 }

@@ -42,8 +42,11 @@ public enum Envelope {
     WITNESS('W'),
     MARKER('K'),
     CATALOG('N'),
-    BACKUP('B'),
-    COPY_INDEX('X'),
+    BACKUP('b'),
+    COPY_INDEX('x'),
+    /** These two are only read. A later format under their tags would keep a release of format 3 from its own backups. */
+    FORMAT_3_BACKUP('B'),
+    FORMAT_3_COPY_INDEX('X'),
     INTENT('I'),
     PREPARED('Q'),
     /** Not stored: a request or reply between coordinators. */

@@ -138,6 +138,13 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public List<String> listHidden(String start) {
+        return parent.listHidden(prefix + start).stream()
+                .map(name -> name.substring(prefix.length()))
+                .toList();
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return parent.hiddenAmong(absent.stream().map(name -> prefix + name).toList()).stream()
                 .map(name -> name.substring(prefix.length()))

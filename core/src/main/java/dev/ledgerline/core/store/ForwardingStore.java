@@ -101,6 +101,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public List<String> listHidden(String start) {
+        return inner.listHidden(start);
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return inner.hiddenAmong(absent);
     }

@@ -110,6 +110,11 @@ public final class ScheduledStore extends ForwardingStore {
     }
 
     @Override
+    public List<String> listHidden(String start) {
+        return keepsVersions() ? once(start, 0, () -> inner.listHidden(start)) : List.of();
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return absent.isEmpty() ? absent : once(absent.get(0), 0, () -> inner.hiddenAmong(absent));
     }

@@ -195,6 +195,11 @@ public interface Store {
         return List.of();
     }
 
+    /** Some of the names with this prefix whose versions a delete marker hides: all of them, or about a thousand. */
+    default List<String> listHidden(String prefix) {
+        return List.of();
+    }
+
     /** The same store, with names relative to {@code folder}. Does no I/O. */
     default Store under(String folder) {
         return new FolderStore(this, Names.checked(folder));

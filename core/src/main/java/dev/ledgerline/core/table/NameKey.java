@@ -52,11 +52,11 @@ record NameKey(String name, String hash, boolean isRepeatable, Catalog catalog, 
     /** The only number as which the request may take effect, and its record if there is one yet. */
     private record Turn(long number, @Nullable CatalogRecord record) {}
 
-    /** Others' reservations leave the name free, and are passed. Records never change, so all copies pass the same. */
+    /** Others' reservations and drops leave the name free, and are passed. Records never change, so all copies pass the same. */
     private Turn turnFrom(long decided) {
         for (long number = decided; ; number++) {
             CatalogRecord record = catalog.read(name, number);
-            if (record == null || record.reservation() == null || !isOthers(record)) {
+            if (record == null || record.placement() != null || record.departure() != null || !isOthers(record)) {
                 return new Turn(number, record);
             }
         }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.vacuum;
 
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.run.KeyMerge;
@@ -50,6 +51,9 @@ final class Orphans {
                 table.clock().harmlessCutoffMillis(WriteNotes.PATIENCE) + WriteNotes.PATIENCE.toMillis(),
                 dryRun,
                 delete);
+        if (!dryRun) {
+            deleteHiddenNotes();
+        }
         TableState state = table.current();
         // A stream that is down keeps the names of its uncommitted files in its checkpoint.
         long oldMillis = Math.min(
@@ -68,6 +72,15 @@ final class Orphans {
             takeUnclaimed(paths, ".avro", delete);
             takeUnclaimed(paths, ".puffin", delete);
         });
+    }
+
+    /** A short list is the last, or busy writers would keep this going. */
+    private void deleteHiddenNotes() {
+        for (List<String> hidden = notes.hidden(); !hidden.isEmpty(); ) {
+            StoredFiles.delete(
+                    table, dataFiles, hidden.stream().map(Dated::named).toList());
+            hidden = hidden.size() < NAMES_PER_PAGE / 2 ? List.of() : notes.hidden();
+        }
     }
 
     private void forEachOld(String folder, long oldMillis, Consumer<Set<String>> take) {
@@ -110,16 +123,29 @@ final class Orphans {
         while (!overdue.isEmpty()) {
             TableState state = table.current();
             Set<String> noted = new HashSet<>();
+            List<String> used = new ArrayList<>();
             int taken = 0;
             while (taken < overdue.size() && noted.size() < PATHS_PER_ROUND) {
-                noted.addAll(notes.pathsIn(overdue.get(taken++), state.id()));
+                String note = overdue.get(taken++);
+                if (!notes.isOfImport(note) || hasCommitsOfItsOwn(state)) {
+                    used.add(note);
+                    noted.addAll(notes.pathsIn(note, state.id()));
+                }
             }
             round(noted, state, dryRun, delete);
             if (!dryRun) {
-                StoredFiles.delete(table, dataFiles, storedAmong(overdue.subList(0, taken)));
+                StoredFiles.delete(table, dataFiles, storedAmong(used));
             }
             overdue = notes.overdue(nowMillis, overdue.get(taken - 1), NOTES_PER_ROUND);
         }
+    }
+
+    /** Until then a failed import may be run again, and a claim would keep its paths out. */
+    private boolean hasCommitsOfItsOwn(TableState state) {
+        return state.version() > 0
+                && table.versions().slotOf(state, state.version()).commits().stream()
+                        .anyMatch(commit -> commit.version() == state.version()
+                                && commit.info().kind() != CommitKind.IMPORT);
     }
 
     private void round(Set<String> noted, TableState state, boolean dryRun, Consumer<List<Dated>> delete) {

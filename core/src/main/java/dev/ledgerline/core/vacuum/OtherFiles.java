@@ -27,6 +27,9 @@ record OtherFiles(Set<String> paths, Map<String, StoreException> unreadable) {
 
     private static final int MAGIC_BYTES = 4;
 
+    /** In Thrift's compact form, the head of a page header's first field, which is its type. */
+    private static final byte PAGE_START = 0x15;
+
     /** Reads only those files whose names do not tell. */
     static OtherFiles among(List<String> paths, Store files, Cores cores) {
         Set<String> others = ConcurrentHashMap.newKeySet();
@@ -60,9 +63,11 @@ record OtherFiles(Set<String> paths, Map<String, StoreException> unreadable) {
     private static boolean isParquet(String path, Store files) {
         try {
             long bytes = files.size(path);
-            return bytes > 2 * MAGIC_BYTES
+            return bytes >= MAGIC_BYTES
                     && hasMagicAt(0, path, files)
-                    && hasMagicAt(bytes - MAGIC_BYTES, path, files);
+                    && (bytes == MAGIC_BYTES
+                            || beginsWithAPage(path, files)
+                            || (bytes > 2 * MAGIC_BYTES && hasMagicAt(bytes - MAGIC_BYTES, path, files)));
         } catch (CorruptException gone) {
             return false;
         } catch (LedgerlineException e) {
@@ -75,6 +80,13 @@ record OtherFiles(Set<String> paths, Map<String, StoreException> unreadable) {
             // The path may get another file.
             files.distrust(path);
         }
+    }
+
+    /** That tells a file which is cut short from a text that begins alike. */
+    private static boolean beginsWithAPage(String path, Store files) {
+        byte[] found = new byte[1];
+        files.read(path, MAGIC_BYTES, found, 0, 1);
+        return found[0] == PAGE_START;
     }
 
     private static boolean hasMagicAt(long offset, String path, Store files) {

@@ -287,7 +287,9 @@ public final class Vacuum {
                 Map<String, Integer> dead = batch.rowsOf(Finding.DEAD);
                 Set<String> inDoubt = flush(batch.dead());
                 dead.forEach((path, row) -> (inDoubt.contains(path) ? deletes.unsettled() : deletes.sent()).add(row));
-                List<Dated> spares = List.copyOf(removed.sparesOf(batch).values());
+                Map<Integer, Dated> sparesByRow = removed.sparesOf(batch);
+                sparesByRow.keySet().forEach(deletes.sent()::add);
+                List<Dated> spares = List.copyOf(sparesByRow.values());
                 List<String> freeing = removed.takingRoomAmong(spares);
                 if (!dryRun) {
                     StoredFiles.delete(table, dataFiles, spares);

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.vacuum;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +41,12 @@ public final class WriteNotes {
     private final Platform platform;
     private final RetentionClock clock;
 
-    private record Note(String tableId, List<String> paths) {}
+    private record Note(
+            String tableId,
+            List<String> paths,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Boolean ofImport) {}
 
     /** @param folder the table's, where its data files lie */
     public WriteNotes(Store folder, Platform platform) {
@@ -50,9 +57,18 @@ public final class WriteNotes {
 
     /** Returns the names of the new notes. */
     public List<String> write(String tableId, List<String> paths) {
+        return write(tableId, paths, null);
+    }
+
+    /** For an import, whose next attempt needs the same paths. */
+    public List<String> writeForImport(String tableId, List<String> paths) {
+        return write(tableId, paths, true);
+    }
+
+    private List<String> write(String tableId, List<String> paths, @Nullable Boolean ofImport) {
         List<String> names = new ArrayList<>();
         for (int from = 0; from < paths.size(); from += PATHS_PER_NOTE) {
-            Note note = new Note(tableId, paths.subList(from, Math.min(paths.size(), from + PATHS_PER_NOTE)));
+            Note note = new Note(tableId, paths.subList(from, Math.min(paths.size(), from + PATHS_PER_NOTE)), ofImport);
             String name = startOfNames(nowMillis()) + new UUID(platform.randomLong(), platform.randomLong());
             folder.create(name, ByteBuffer.wrap(Json.toBytes(note)));
             names.add(name);
@@ -76,6 +92,11 @@ public final class WriteNotes {
         } catch (LedgerlineException e) {
             LOG.warn("A note is left for vacuum to delete: {}", e.detail());
         }
+    }
+
+    /** Some of the notes that were withdrawn from a versioned bucket by a plain delete, as pyarrow's is. */
+    List<String> hidden() {
+        return folder.listHidden(PREFIX).stream().filter(NoteNames::isNote).toList();
     }
 
     /** The oldest notes after {@code startAfter} whose writers have had their time. */
@@ -109,12 +130,21 @@ public final class WriteNotes {
 
     /** None if the note is gone, or if it is that of a dropped table, whose log no longer tells what was committed. */
     public List<String> pathsIn(String name, String tableId) {
+        Note note = read(name);
+        return note != null && tableId.equals(note.tableId) && note.paths != null
+                ? note.paths.stream().filter(WriteNotes::couldBeCommitted).toList()
+                : List.of();
+    }
+
+    boolean isOfImport(String name) {
+        Note note = read(name);
+        return note != null && Boolean.TRUE.equals(note.ofImport);
+    }
+
+    private @Nullable Note read(String name) {
         byte[] json = folder.read(name);
         try {
-            Note note = json == null ? null : Json.mapper().readValue(json, Note.class);
-            return note != null && tableId.equals(note.tableId) && note.paths != null
-                    ? note.paths.stream().filter(WriteNotes::couldBeCommitted).toList()
-                    : List.of();
+            return json == null ? null : Json.mapper().readValue(json, Note.class);
         } catch (IOException damaged) {
             throw new LedgerlineException(
                     ErrorCode.CORRUPT,

@@ -74,7 +74,8 @@ public final class Inspector {
             case COMPACTION -> Snapshot.class;
             case JOB -> Object.class;
             case CATALOG -> Catalog.contentOf(name);
-            case USE, WITNESS, BACKUP, COPY_INDEX, INTENT, PREPARED, MESSAGE -> Object.class;
+            case USE, WITNESS, BACKUP, COPY_INDEX, FORMAT_3_BACKUP, FORMAT_3_COPY_INDEX, INTENT, PREPARED, MESSAGE ->
+                Object.class;
         };
     }
 }

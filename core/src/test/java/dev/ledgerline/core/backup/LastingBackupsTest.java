@@ -11,12 +11,14 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.store.StoreStep;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that has succeeded has every file, and stays recoverable whatever comes after it. */
@@ -170,6 +172,46 @@ class LastingBackupsTest {
     }
 
     @Test
+    void soIsOneWhoseEntryHasAnotherDateOnceTheLogCannotTell() {
+        site.store.setClock(() -> site.clock.nowMillis() + 5000);
+        node.backup();
+        site.store.setClock(site.clock::nowMillis);
+        site.put("served/t/a", "rows of A");
+        byte[] add = "{\"add\":{\"path\":\"a\",\"size\":9,\"modificationTime\":77}}\n".getBytes(StandardCharsets.UTF_8);
+        node.table().commitLines(add, add.length, CommitOptions.NONE);
+        node.outliveRetention();
+
+        node.backup();
+
+        assertThat(site.backedUp()).containsEntry("a", "rows of A");
+    }
+
+    @Test
+    void soIsTheFileOfTheNextTableOfTheName() {
+        site.store.setClock(() -> site.clock.nowMillis() + 5000);
+        node.backup();
+        site.store.setClock(site.clock::nowMillis);
+        node.table().drop();
+        node.create().add("a", "rows of A");
+
+        node.backup();
+
+        assertThat(site.backedUp()).isEqualTo(Map.of("a", "rows of A"));
+    }
+
+    @Test
+    void aReleaseOfFormat3TakesNoNewObjectForOneOfItsOwn() {
+        node.backup();
+
+        for (String series : List.of("backups/t/manifests/", "backups/t/progress/")) {
+            assertThat(site.names(series))
+                    .isNotEmpty()
+                    .map(name -> (char) site.objects().read(name)[4])
+                    .doesNotContain('B', 'X');
+        }
+    }
+
+    @Test
     void aBackupInsideTheFolderOfOthersIsNotTakenForThem() {
         node.backup();
         site.copy("backups/t/", "backups/t/t/");
@@ -183,14 +225,18 @@ class LastingBackupsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"backups", "served"})
-    void aRepeatedRecoveryKeepsNoFileThatDiffersFromItsSource(String from) {
+    @CsvSource({"backups,false", "served,false", "backups,true", "served,true"})
+    void aRepeatedRecoveryKeepsNoFileThatDiffersFromItsSource(String from, boolean isCut) {
         node.backup();
         assertRefused(ErrorCode.BUSY, () -> new Recover(node.copier(), REPLACE)
                 .run(node.store.under(from), Site.NAME, node.recoveries()::begin, id -> {
                     throw LedgerlineException.busy("The request is lost.");
                 }));
-        site.objects().flipBit(site.only("served/t~", "/a"), 2);
+        if (isCut) {
+            site.objects().truncate(site.only("served/t~", "/a"), 2);
+        } else {
+            site.objects().flipBit(site.only("served/t~", "/a"), 2);
+        }
 
         node.recover(REPLACE, from);
 

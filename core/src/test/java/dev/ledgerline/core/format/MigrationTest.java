@@ -96,6 +96,14 @@ public class MigrationTest {
     }
 
     @Test
+    void aCreateGetsTheNameOfAnOldDropWhereverTheMigrationOvertakesIt() {
+        atEveryStep(
+                ledger -> ledger.create("dropped", DEFINITION, "again"), process -> start().migrate(), () -> assertThat(
+                                start().create("dropped", DEFINITION, "again").id())
+                        .isEqualTo(describe("dropped").id()));
+    }
+
+    @Test
     void theKeysAndRefusalsOfOldCreatesAndDropsOutliveTheirLog() {
         Ledger ledger = start();
         String second = ledger.table("reused").id();

@@ -135,6 +135,14 @@ final class SampleTable implements AutoCloseable {
         }
     }
 
+    long add(int file, long modificationTime) {
+        String line =
+                SampleHistory.add(file).replace("{\"path\"", "{\"modificationTime\":" + modificationTime + ",\"path\"");
+        try (ChangeBuilder builder = table().newChange()) {
+            return table().commit(build(builder, List.of(line)), CommitOptions.NONE);
+        }
+    }
+
     void putResult(String merge, int task, List<String> lines) {
         try (ChangeBuilder builder = table().merges().newResult(merge)) {
             table().merges().putResult(merge, task, build(builder, lines));

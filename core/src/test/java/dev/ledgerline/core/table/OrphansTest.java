@@ -51,6 +51,19 @@ class OrphansTest {
     }
 
     @Test
+    void theCopiesOfAnImportStayWhileItCanBeRunAgain() {
+        new WriteNotes(folder, cluster.clock).writeForImport(tableId, List.of("copy"));
+        folder.create("copy", ByteBuffer.allocate(1));
+        noteAndStore("orphan");
+        outwaitTheWriter();
+        assertThat(deletedBy(vacuum, false)).containsExactly("orphan");
+
+        writer.commit(Edit.add("own", 1));
+
+        assertThat(deletedBy(vacuum, false)).containsExactly("copy");
+    }
+
+    @Test
     void whatIcebergsWritersLeaveGoesOnceItIsOld() {
         cluster.store.setClock(cluster.clock::nowMillis);
         StockFolders stock = StockFolders.of(tableId);

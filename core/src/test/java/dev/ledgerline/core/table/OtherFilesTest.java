@@ -45,6 +45,7 @@ class OtherFilesTest {
     @CsvSource({
         "notes/contract.txt, The parties agree",
         "_SUCCESS, ''",
+        "ready, ''",
         "stations.csv, PAR1;Paris;France",
         "_delta_log/00000000000000000000.json, {}",
         "_delta_log/00000000000000000010.checkpoint.parquet, " + PARQUET,
@@ -82,7 +83,7 @@ class OtherFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"day=1/000000_0, " + PARQUET, "a.parquet, damaged"})
+    @CsvSource({"day=1/000000_0, " + PARQUET, "a.parquet, damaged", "cut, PAR1\u0015 half a page", "cut-sooner, PAR1"})
     void aDataFileGoesWhateverItsNameOrState(String path, String content) {
         store(path, content);
         addAndRemove(path);

@@ -119,8 +119,12 @@ public final class DeltaImport {
             Resources resources,
             LongConsumer progress) {
         requireApart(source, store, name);
-        DeltaImport delta = new DeltaImport(source, writerZone, mayCopy, resources, progress);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
+            if (ledger.tablesNamed(name).contains(name)) {
+                // Whatever Delta's log has become, the table still needs its files.
+                Spares.keepEarlier(source, ledger.table(name), mayCopy, resources);
+            }
+            DeltaImport delta = new DeltaImport(source, writerZone, mayCopy, resources, progress);
             return ledger.tablesNamed(name).contains(name)
                     ? delta.update(ledger.table(name))
                     : delta.fill(ledger.create(name, delta.definition));
@@ -140,6 +144,7 @@ public final class DeltaImport {
 
     private Result fill(Table created) {
         try {
+            Spares.keepEarlier(source, created, mayCopy, resources);
             return update(created);
         } catch (LedgerlineException failure) {
             // An empty table left behind would pass for the imported one.
@@ -159,7 +164,6 @@ public final class DeltaImport {
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
         spares = new Spares(source, table.folder(), mayCopy, resources);
-        spares.keepEarlier(table.read(At.newest()).files(), table.vacuum().removalRecords());
         definition = inOrderOf(before.schema());
         if (!isFollowing(table)) {
             return followCompactions(table, before, imported);
@@ -332,7 +336,7 @@ public final class DeltaImport {
                 source,
                 table.folder(),
                 link,
-                copy -> noteNames.addAll(notes.write(tableId, List.of(copy))),
+                copy -> noteNames.addAll(notes.writeForImport(tableId, List.of(copy))),
                 definition,
                 header.mapsColumnsById(),
                 new Workers(resources).bytesEach() / 2);

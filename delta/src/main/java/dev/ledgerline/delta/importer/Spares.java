@@ -1,5 +1,6 @@
 package dev.ledgerline.delta.importer;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.backup.Mirror;
@@ -12,6 +13,7 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.table.Table;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,10 +47,16 @@ final class Spares {
     }
 
     /** Makes up for earlier imports that kept no spares. Older versions need those of the removed files. */
-    void keepEarlier(List<MaskedRun> live, List<MaskedRun> removed) {
+    static void keepEarlier(Store source, Table table, boolean mayCopy, Resources resources) {
+        if (source.location().equals(table.describe(At.newest()).root())) {
+            new Spares(source, table.folder(), mayCopy, resources).keepAll(table);
+        }
+    }
+
+    private void keepAll(Table table) {
         if (!notes.areSparesComplete()) {
-            live.forEach(run -> keepAll(run, RowBatch.EXTERNAL));
-            removed.forEach(run -> keepAll(run, 0));
+            table.read(At.newest()).files().forEach(run -> keepAll(run, RowBatch.EXTERNAL));
+            table.vacuum().removalRecords().forEach(run -> keepAll(run, 0));
             makeDurable();
             if (areComplete) {
                 notes.noteComplete();
