@@ -1,6 +1,6 @@
 # A checkpoint that was set back across an upgrade dropped a batch
 
-Fixed for every batch that this release cuts. Breaks E6.
+Fixed. Breaks E6.
 
 **Found by** the author, and shown by an independent model tester.
 
@@ -10,12 +10,12 @@ Fixed for every batch that this release cuts. Breaks E6.
 
 **Fix.** A stream is stopped at its start if the table has the number that its next batch would get. That needs no clock, and leaves no new batch in the checkpoint, so every start fails alike.
 
-A batch that is in the checkpoint already may be a true replay. An epoch without a fingerprint matches only the fingerprint `none`, and the connector falls back on that if Spark cut the batch before the table got that epoch.
-Refusing all such batches would have stopped every stream that was killed for the upgrade just after a commit. That comparison of the driver's clock with the log's was at first the only guard, and a slow driver passed it at its second start.
+A batch that is in the checkpoint already may be a true replay, or one that the earlier release cut after the set-back. The checkpoint and the log look the same for both, so `CommittedBatch` compares the rows.
+The batch is skipped only if it has exactly the rows that the table got under its number, and then none is lost. Anything else is refused, with the way on for either case.
 
-**Test.** `StreamSetBackTest.aBatchOfAReleaseWithoutFingerprintsIsSkippedOnlyIfItIsReplayed`. `RoutesTest` asserted the fault, and now expects `conflict`.
+Two other rules failed. Refusing all such batches stopped every stream that was killed for the upgrade just after a commit. Skipping one that was cut before the table got its number trusted the driver's clock, and a slow one lost the batch.
 
-**Cost.** One request at each start of a stream. A driver's clock that is ahead, or a batch older than the retention, has a true replay of such an epoch refused.
+**Test.** In `StreamSetBackTest`: `aBatchOfAReleaseWithoutFingerprintsIsSkippedOnlyIfItIsReplayed`, `norIsOneThatSuchAReleaseCutByASlowClockAfterASetBack` and the two after it. `RoutesTest` asserted the fault, and now expects `conflict`.
 
-**What stays open.** An earlier release may itself have cut the new batch after the set-back, by a clock that was behind by the whole time between the two batches, and have been killed before it finished that.
-The checkpoint and the log are then exactly those of a true replay. Only the rows differ, as a true replay's [may too](../stream-checkpoints.md). `norIsOneThatSuchAReleaseCutByASlowClockAfterASetBack` is expected to fail.
+**Cost.** One request at each start of a stream, and once after the upgrade one task that reads both batches. A true replay of such an epoch is refused if it gives other rows, as with `current_timestamp()`,
+if its commit has expired, or if the table was restored since. Copying one file in the checkpoint marks it as done.

@@ -41,6 +41,11 @@ record ChangeTask(TableRef table, List<Step> steps) implements InputPartition {
                         .toList());
     }
 
+    /** The rows by which two sets of files differ, under no version. */
+    static ChangeTask between(TableRef table, List<DataFile> before, List<DataFile> after) {
+        return new ChangeTask(table, List.of(new Step(0, 0, parts(before), parts(after), null)));
+    }
+
     private static Stream<Step> stepsOf(FileChange change) {
         long version = change.commit().version();
         long timeMillis = change.commit().time().toEpochMilli();

@@ -110,8 +110,9 @@ record Commit(
         try {
             Actions checked = folder == null ? actions : actions.checkedBy(() -> folder.requireHolds(newFiles()));
             CommitOptions stated = effect.after(memory, table).stateIn(options);
-            CommitResult result =
-                    batch == null ? table.client().commitForResult(checked, stated) : batch.commit(checked, stated);
+            CommitResult result = batch == null
+                    ? table.client().commitForResult(checked, stated)
+                    : batch.commit(checked, stated, written);
             // A stream runs beside the program, like another writer.
             if (options.app() == null) {
                 memory.committed(

@@ -5,7 +5,6 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,6 @@ final class LedgerlineTable
     private final Layout layout;
     private final Layout layoutInPlans;
     private final TableDefinition definition;
-    private final Instant loadedAt = Instant.now();
     private final boolean isMoved;
     private final @Nullable String keys;
     private volatile @Nullable InsertOnlyMerge insertOnlyMerge;
@@ -128,10 +126,6 @@ final class LedgerlineTable
     /** A program that names a version leaves out on purpose what had come since, but not what comes afterwards. */
     TableRef asKnownToProgram() {
         return ref.at(Math.max(ref.version(), newestAtLoad));
-    }
-
-    Instant loadedAt() {
-        return loadedAt;
     }
 
     TableRef ref() {

@@ -2,7 +2,6 @@ package dev.ledgerline.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -11,9 +10,9 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.client.transport.Refusal;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.UUID;
 import org.apache.spark.sql.classic.SparkSession;
@@ -28,9 +27,8 @@ import scala.jdk.javaapi.CollectionConverters;
  * checkpoint that was set back gives the same number to other rows, under a new record.
  *
  * @param app stands for the query, which keeps its id in its checkpoint
- * @param cutAt when Spark chose its rows, by the driver's clock
  */
-record MicroBatch(LedgerlineTable table, String app, long epoch, Instant cutAt, String fingerprint) {
+record MicroBatch(LedgerlineTable table, String app, long epoch, String fingerprint) {
     static MicroBatch of(LedgerlineTable table, String queryId, long epoch) {
         StreamExecution query =
                 SparkSession.active().sharedState().activeStreamingQueries().get(UUID.fromString(queryId));
@@ -41,10 +39,7 @@ record MicroBatch(LedgerlineTable table, String app, long epoch, Instant cutAt, 
                     + ", so its rows could not be appended exactly once. Use a trigger with micro-batches.");
         }
         OffsetSeq batch = recorded.get();
-        Instant cutAt = batch.metadata().isEmpty()
-                ? Instant.now()
-                : Instant.ofEpochMilli(batch.metadata().get().batchTimestampMs());
-        return new MicroBatch(table, appOf(queryId), epoch, cutAt, fingerprintOf(batch));
+        return new MicroBatch(table, appOf(queryId), epoch, fingerprintOf(batch));
     }
 
     private static String appOf(String queryId) {
@@ -53,7 +48,7 @@ record MicroBatch(LedgerlineTable table, String app, long epoch, Instant cutAt, 
 
     /**
      * If this is the thread of a stream into {@code table}, stops it before Spark gives new rows a number that the table has.
-     * Once the checkpoint holds such a batch, only a fingerprint or a clock can tell it from a replay.
+     * Once the checkpoint holds such a batch, only a fingerprint or its rows can tell it from a replay.
      *
      * @return false if it is not
      */
@@ -98,35 +93,46 @@ record MicroBatch(LedgerlineTable table, String app, long epoch, Instant cutAt, 
         return CommitOptions.NONE.withEpoch(app, epoch).withFingerprint(fingerprint);
     }
 
-    /** An earlier release gave no fingerprints, so a replay of its last batch must go by the stand-in for one. */
-    CommitResult commit(Actions actions, CommitOptions options) {
+    /** A release before 0.3 gave no fingerprints, so a replay of its last batch is known by its rows. */
+    CommitResult commit(Actions actions, CommitOptions options, List<Handle> written) {
         TableClient client = table.ref().client();
         try {
             return client.commitForResult(actions, options);
         } catch (Refusal refusal) {
-            if (refusal.code() != ErrorCode.CONFLICT || refusal.followsLostReply() || !isOlderThanItsEpoch(client)) {
+            if (refusal.code() != ErrorCode.CONFLICT
+                    || refusal.followsLostReply()
+                    || !Objects.equals(client.describe().epochs().get(app), epoch)) {
                 throw refusal;
             }
-            return client.commitForResult(actions, options.withFingerprint(CommitOptions.NO_FINGERPRINT));
+            CommitResult result =
+                    client.commitForResult(actions, options.withFingerprint(CommitOptions.NO_FINGERPRINT));
+            if (result.skipped()) {
+                requireReplay(result, written);
+            }
+            return result;
         }
     }
 
-    /** A replay was cut before this run began, and before the table got its number. New rows were cut afterwards. */
-    private boolean isOlderThanItsEpoch(TableClient client) {
-        TableInfo newest = client.describe();
-        if (!Objects.equals(newest.epochs().get(app), epoch)
-                || !cutAt.isBefore(table.loadedAt())
-                || !cutAt.isBefore(newest.time())) {
-            return false;
+    private void requireReplay(CommitResult skipped, List<Handle> written) {
+        TableStore store = new TableStore(table.ref());
+        Optional<CommittedBatch> committed = CommittedBatch.find(table, app, epoch, skipped.version());
+        if (committed.isPresent() && committed.get().hasSameRowsAs(store.filesOf(written, table.definition()))) {
+            return;
         }
-        try {
-            return client.describe(At.timestamp(cutAt)).epochs().getOrDefault(app, -1L) < epoch;
-        } catch (LedgerlineException e) {
-            if (e.code() == ErrorCode.VERSION_EXPIRED || e.code() == ErrorCode.NOT_FOUND) {
-                return false;
-            }
-            throw e;
+        if (!skipped.followsLostReply()) {
+            store.discard(written);
         }
+        throw LedgerlineException.conflict(
+                ("The table has a batch %d of %s from an earlier release, %s. Nothing was committed."
+                                + " If the checkpoint was set back, restore the table to a version with an epoch below %1$d ('describe --json')."
+                                + " If not, mark the batch as done: in the checkpoint, copy another batch's file in commits/ to commits/%1$d.")
+                        .formatted(
+                                epoch,
+                                app,
+                                committed.isPresent()
+                                        ? "with other rows than this one"
+                                        : "whose rows can no longer be compared with this one's"),
+                skipped.version());
     }
 
     /**
@@ -136,7 +142,7 @@ record MicroBatch(LedgerlineTable table, String app, long epoch, Instant cutAt, 
     void requireInOrder() {
         Long last = table.ref().client().describe().epochs().get(app);
         if (last != null && last >= epoch) {
-            commit(Actions.of(List.of(), List.of()), options());
+            commit(Actions.of(List.of(), List.of()), options(), List.of());
         }
     }
 }

@@ -2,6 +2,9 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.action.ActionWriter;
+import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -19,12 +22,14 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.core.vacuum.WrittenFolder;
+import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A table's folder, as an executor or the driver writes to it directly. */
 final class TableStore {
@@ -132,6 +137,18 @@ final class TableStore {
         });
         delete(paths);
         withdraw(Handle.notes(tasks));
+    }
+
+    /** Holds all that the tasks add in memory. */
+    List<DataFile> filesOf(List<Handle> tasks, TableDefinition columns) {
+        JsonBuffer lines = new JsonBuffer(1 << 12);
+        ActionWriter writer = new ActionWriter(columns);
+        for (Handle task : tasks) {
+            task.change().adds().stream()
+                    .map(runs::open)
+                    .forEach(run -> writer.planAdds(run, RoaringBitmap.bitmapOfRange(0, run.rows()), false, lines));
+        }
+        return DataFile.parse(new ByteArrayInputStream(lines.array(), 0, lines.size()));
     }
 
     WrittenFolder asItIs() {

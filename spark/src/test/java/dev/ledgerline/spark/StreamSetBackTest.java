@@ -2,11 +2,9 @@ package dev.ledgerline.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -73,16 +71,45 @@ class StreamSetBackTest extends OnSpark {
     }
 
     @Test
-    @KnownBug(value = "spark-set-back-across-an-upgrade", failsWith = "the refusal of other rows under the last number")
     void norIsOneThatSuchAReleaseCutByASlowClockAfterASetBack() throws Exception {
         start("backslow");
         deliver(2, "true");
         leaveSecondBatchUnfinishedAfterAnOlderCommitOf("id = 1");
         dateAnySecondBatchByASlowClock();
 
-        assertThat(catchThrowable(() -> run("true")))
-                .as("the refusal of other rows under the last number")
-                .isNotNull();
+        assertThatThrownBy(() -> run("true")).hasStackTraceContaining("other rows");
+        assertThat(filesOnDisk(table)).isEqualTo(2);
+
+        client.table(table).restore(1, CommitOptions.NONE);
+        run("true");
+        assertThat(ids()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void suchAReplayIsKnownByItsRowsWhateverHasBeenCommittedSince() throws Exception {
+        start("backbusy");
+        deliver(2, "true");
+        leaveSecondBatchUnfinishedAfterAnOlderCommitOf("id = 2");
+        sql("INSERT INTO ledger.backbusy VALUES (7)");
+        sql("DELETE FROM ledger.backbusy WHERE id = 2");
+
+        run("true");
+        deliver(3, "true");
+
+        assertThat(ids()).containsExactly(1L, 3L, 7L);
+    }
+
+    @Test
+    void suchAReplayThatGivesOtherRowsGoesOnOnceItIsMarkedAsDone() throws Exception {
+        start("backvaried");
+        deliver(2, "true");
+        leaveSecondBatchUnfinishedAfterAnOlderCommitOf("id = 2");
+        assertThatThrownBy(() -> run("id > 100")).hasStackTraceContaining("to commits/1");
+
+        Files.copy(folder.resolve("checkpoint/commits/0"), folder.resolve("checkpoint/commits/1"));
+        deliver(3, "true");
+
+        assertThat(ids()).containsExactly(1L, 2L, 3L);
     }
 
     private void leaveSecondBatchUnfinishedAfterAnOlderCommitOf(String files) throws Exception {
