@@ -10,9 +10,13 @@ The missed rows are fixed, and Polars still fails. Listed as field/04 and writer
 
 **Fix.** `ReadableTypes` lists what each reader was seen to handle. A decimal that has outgrown its stored integer is refused, and milliseconds [close the log to delta-rs](../export-caveats.md).
 
-**Still open.** Polars' own scanner fails, with no wrong row. The export names the cause and `use_pyarrow=True`. No log changes a file's type, and the export copies no data. For the space, absolute paths,
-paths through `..` and a symbolic link were tried, and all failed. Polars fails there on delta-rs's own tables too. A refusal would take these exports from the readers that they serve.
-Exporting rewritten copies of such files, and of those with vectors, worked in both readers (b2a2693d). It was undone, since an export promises to copy no data.
+**Still open, with no fix in an export.** Polars' own scanner fails, with no wrong row. The export names the cause and `use_pyarrow=True`.
+Polars 1.44 hands `scan_parquet` the files' URIs, the partition columns, the statistics and the vectors. That is all that a log can affect.
+
+- It does not hand over the log's schema, and its rules for casts are fixed. So two files with different decimals fail whatever the log says, and leaving one out loses rows.
+- It opens the URIs without decoding them, and so fails in such a folder on delta-rs's own tables too. Absolute paths, paths through `..` and a symbolic link were tried, and all failed.
+
+Exporting rewritten copies of such files worked (b2a2693d), and was undone, since an export promises to copy no data. A refusal would take these exports from the readers that they serve.
 
 **Test.** `ChangedTablesExportTest.aDecimalThatHasOutgrownItsStoredIntegerIsRefused`, `deltaRsIsKeptFromTimestampsInMilliseconds`, `anotherWidenedDecimalIsExportedAndNamedForPolars` and `aFolderThatPolarsCannotOpenIsNamed`. `polarsReadsAWidenedDecimal` is expected to fail.
 

@@ -9,15 +9,14 @@ Fixed. Listed as formats/05. Breaks E11, D8.
 **Cause.** Arrow decodes INT96 to 64-bit nanoseconds, which overflow. INT96 counted as safe.
 
 **Fix.** A used INT96 column must lie within 1677 to 2262, by its committed bounds or [its values](pyiceberg-unbounded-int96.md).
-Otherwise PyIceberg is refused it, and so is an export. The case's script was replaced by one
+Otherwise PyIceberg is refused it, and an export is [closed to delta-rs and Polars](../export-caveats.md). Spark and Delta Kernel read the right years.
+The case's script was replaced by one
 that also takes a `PanicException` with the catalog's message for a refusal, since Polars wraps it so.
 
-**Test.** `MisleadingFilesTest.int96TimestampsBeyondNanosecondsAreRefused`,
-`test_int96_is_served_only_within_the_range_of_nanoseconds`. `aFarInt96TimestampCanBeExportedForSpark` is expected to fail.
+**Test.** `MisleadingFilesTest.int96TimestampsBeyondNanosecondsAreKeptFromDeltaRsAlone`,
+`test_int96_is_served_only_within_the_range_of_nanoseconds`.
 
-**Cost.** Columns without bounds are read. A table with far values cannot be exported even for Spark until those
-files are appended anew.
+**Cost.** Columns without bounds are read.
 
-**Tried and failed.** Keeping only delta-rs from such an export. Its SQL reads through column mapping, absolute URIs and
-each of eight reader features that it knows. Spark refuses `redirectReaderWriter-preview` too. `variantShredding` stops
-delta-rs 1.5, but would give wrong years silently once it learns that standard feature.
+**Tried.** At first the whole export was refused, which kept it from the two readers that are right. Column mapping, absolute URIs and eight
+other reader features do not stop delta-rs's SQL. `variantShredding` does, as it does for deletion vectors, and the test fails once delta-rs learns it.

@@ -6,12 +6,15 @@ import io.delta.kernel.data.FilteredColumnarBatch;
 import io.delta.kernel.data.Row;
 import io.delta.kernel.defaults.engine.DefaultEngine;
 import io.delta.kernel.engine.Engine;
+import io.delta.kernel.expressions.AlwaysTrue;
+import io.delta.kernel.expressions.Predicate;
 import io.delta.kernel.internal.InternalScanFileUtils;
 import io.delta.kernel.internal.data.ScanStateRow;
 import io.delta.kernel.internal.util.Utils;
 import io.delta.kernel.utils.CloseableIterator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
@@ -68,13 +71,19 @@ final class Delta {
 
     /** Reads every data file through Delta Kernel. */
     static long countRowsWithKernel(Path table) throws IOException {
+        return readWithKernel(table, AlwaysTrue.ALWAYS_TRUE).size();
+    }
+
+    /** All rows of the files that Delta Kernel keeps for the filter. */
+    static List<Row> readWithKernel(Path table, Predicate filter) throws IOException {
         Engine engine = DefaultEngine.create(new Configuration());
         Scan scan = Table.forPath(engine, table.toString())
                 .getLatestSnapshot(engine)
                 .getScanBuilder()
+                .withFilter(filter)
                 .build();
         Row state = scan.getScanState(engine);
-        long rows = 0;
+        List<Row> rows = new ArrayList<>();
         for (FilteredColumnarBatch files : scan.getScanFiles(engine).toInMemoryList()) {
             for (Row file : files.getRows().toInMemoryList()) {
                 CloseableIterator<io.delta.kernel.data.ColumnarBatch> stored = engine.getParquetHandler()
@@ -85,7 +94,7 @@ final class Delta {
                         .map(read -> read.getData());
                 for (FilteredColumnarBatch batch :
                         Scan.transformPhysicalData(engine, state, file, stored).toInMemoryList()) {
-                    rows += batch.getRows().toInMemoryList().size();
+                    rows.addAll(batch.getRows().toInMemoryList());
                 }
             }
         }

@@ -16,13 +16,16 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.parquet.Int96Pages;
+import io.delta.kernel.expressions.AlwaysTrue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,13 +146,15 @@ class MisleadingFilesTest {
     }
 
     @Test
-    @KnownBug(value = "far-int96-timestamps", failsWith = "before 1677 or after 2262")
-    void aFarInt96TimestampCanBeExportedForSpark() {
-        Field times = Field.of("times", new DataType.Array(DataType.Primitive.TIMESTAMP, true));
-        String columns = "array(TIMESTAMP '9999-12-31') AS times";
-        commit(TABLE.withColumns(List.of(times)), "port=a%3Db", columns, "CORRECTED", null);
+    @KnownBug(value = "delta-readers-own-filters", failsWith = "the rows of a day that Spark's filters move")
+    void sparkFindsADayOfOctober1582() {
+        commit("port=a%3Db", "DATE '1582-10-10' AS day", "CORRECTED", null);
 
-        assertThatCode(workspace::export).doesNotThrowAnyException();
+        assertThat(Delta.read(workspace.export())
+                        .where("day = DATE '1582-10-10'")
+                        .count())
+                .as("the rows of a day that Spark's filters move")
+                .isOne();
     }
 
     @Test
@@ -223,19 +228,21 @@ class MisleadingFilesTest {
 
     @ParameterizedTest
     @CsvSource({"2026, true", "9999, false"})
-    void int96TimestampsBeyondNanosecondsAreRefused(int year, boolean readable) {
+    void int96TimestampsBeyondNanosecondsAreKeptFromDeltaRsAlone(int year, boolean readable) throws Exception {
         Field times = Field.of("times", new DataType.Array(DataType.Primitive.TIMESTAMP, true));
         String columns = "array(TIMESTAMP '" + year + "-12-31') AS times";
         commit(TABLE.withColumns(List.of(times)), "port=a%3Db", columns, "CORRECTED", null);
 
-        if (readable) {
-            assertThat(Delta.rows(workspace.export()))
-                    .singleElement()
-                    .asString()
-                    .contains(year + "-12-31");
-        } else {
-            assertThatThrownBy(workspace::export).hasMessageContaining("'times' as INT96");
-        }
+        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+
+        assertThat(Delta.rows(exported)).singleElement().asString().contains(year + "-12-31");
+        assertThat(Delta.readWithKernel(exported, AlwaysTrue.ALWAYS_TRUE))
+                .map(row -> row.getArray(2).getElements().getLong(0))
+                .containsExactly(
+                        TimeUnit.DAYS.toMicros(LocalDate.of(year, 12, 31).toEpochDay()));
+        assertThat(Programs.withDeltaRs("read_last_column.py", exported).lines())
+                .hasSize(4)
+                .allMatch(line -> line.contains(readable ? year + ", 12, 31" : "refused"));
     }
 
     @ParameterizedTest

@@ -4,6 +4,8 @@ package dev.ledgerline.delta.exporter;
 enum Caveat {
     /** Nothing in a log can help, and the reader gets an error by itself. */
     POLARS_MAY_FAIL("Polars' own scanner may fail on it, so pass use_pyarrow=True there."),
+    BARS_KERNEL(
+            "The log therefore spells that year with a plus, which Spark, delta-rs and Polars read, and on which Kernel fails."),
     BARS_DELTA_RS_WRITES("The log therefore has the writer feature domainMetadata: delta-rs refuses to write it, and"
             + " Spark does write it."),
     MAPS_COLUMNS("The log therefore uses column mapping, which Spark, Delta Kernel and delta-rs's QueryBuilder read,"

@@ -65,6 +65,13 @@ final class Caveats {
                 "give those rows a partition value");
     }
 
+    void addForSkippedDay(String location) {
+        add(
+                Caveat.BARS_KERNEL,
+                location + " lies in a partition of 5 to 14 October 1582, which Delta Kernel reads as ten days later",
+                "give those rows another partition value");
+    }
+
     /** @param footer null if the file cannot be read */
     void inspect(Store folder, String path, @Nullable StoredFooter footer, boolean hasVector) {
         String location = folder.location() + "/" + path;

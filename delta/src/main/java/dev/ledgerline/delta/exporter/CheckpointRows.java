@@ -17,9 +17,9 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
@@ -71,6 +71,12 @@ final class CheckpointRows {
                 optional int64 createdTime;
               }
             }""");
+
+    /** A member whose value is -0.0. Inside a string, the quote would be escaped. */
+    private static final Pattern NEGATIVE_ZERO = Pattern.compile("(?<!\\\\)((?:\\\\\\\\)*+\":)-0\\.0(?=[,}])");
+
+    /** Every reader rounds this to -0.0. Kernel reads a bound as a decimal first, whose zero has no sign. */
+    private static final String JUST_BELOW_ZERO = "$1-1e-400";
 
     private final DeltaStatistics statistics;
     private final List<Field> partitionColumns;
@@ -137,7 +143,7 @@ final class CheckpointRows {
             if (writer.stats(files, row, stats)) {
                 stats.truncate(stats.size() - 1);
                 stats.raw(",\"tightBounds\":false}");
-                add.append("stats", Binary.fromReusedByteArray(stats.array(), 0, stats.size()));
+                add.append("stats", NEGATIVE_ZERO.matcher(stats.toString()).replaceAll(JUST_BELOW_ZERO));
             }
             DeletionVector vector = StoredVectors.in(files, row);
             if (vector != null) {
@@ -162,6 +168,9 @@ final class CheckpointRows {
                 String text = codec.kind() == Kind.BYTES
                         ? values.text(row)
                         : codec.text(values, row).replace("\"", "");
+                if (SkippedDays.include(column.type(), values, row)) {
+                    text = "+" + text;
+                }
                 entry.append(
                         "value", column.type() == DataType.Primitive.TIMESTAMP_NTZ ? text.replace('T', ' ') : text);
             }

@@ -87,6 +87,13 @@ final class DeltaStatistics {
             // Some readers put -0.0 below 0.0.
             spellZerosAs(0.0, maxima);
             spellZerosAs(-0.0, files.doubles(StreamId.min(leaf.ordinal(), Kind.DOUBLE)));
+        } else if (leaf.type() == DataType.Primitive.DATE) {
+            LongVector minimums = files.longs(StreamId.min(leaf.ordinal(), Kind.LONG));
+            for (int row = 0; row < minimums.size(); row++) {
+                if (SkippedDays.include(leaf.type(), minimums, row)) {
+                    minimums.setMissing(row);
+                }
+            }
         } else if (leaf.type() == DataType.Primitive.TIMESTAMP || leaf.type() == DataType.Primitive.TIMESTAMP_NTZ) {
             // A maximum on a whole millisecond covers that millisecond, though not to Polars. This one ends it.
             LongVector maxima = files.longs(StreamId.max(leaf.ordinal(), Kind.LONG));

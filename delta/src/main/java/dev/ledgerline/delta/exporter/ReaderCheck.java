@@ -147,6 +147,8 @@ final class ReaderCheck {
             for (int i = 0; i < partitionColumns.size(); i++) {
                 if (!partitionValues(files, i).isPresent(row)) {
                     caveats.addForNullPartition(locationOf(files, row));
+                } else if (SkippedDays.include(partitionColumns.get(i).type(), partitionValues(files, i), row)) {
+                    caveats.addForSkippedDay(locationOf(files, row));
                 }
             }
             for (Leaf leaf : requiredLeaves) {
@@ -171,10 +173,16 @@ final class ReaderCheck {
     private void requireNoHazard(List<Hazard> found, RowBatch files, int row) {
         for (Hazard hazard : found) {
             boolean harms = hazard.harms(Hazard.Engine.DELTA_ON_SPARK) || hazard.harms(Hazard.Engine.DELTA_RS);
-            if (harms && !valuesRuleOut(hazard, files, row)) {
+            if (!harms || valuesRuleOut(hazard, files, row)) {
+                continue;
+            } else if (hazard.cause() != Hazard.Cause.FAR_INT96) {
                 throw LedgerlineException.badRequest("%s %s, so Delta Lake's readers may give wrong rows for it. %s"
                         .formatted(locationOf(files, row), hazard.problem(), Hazards.REMEDY));
             }
+            caveats.addForFile(
+                    Caveat.BARS_DELTA_RS,
+                    locationOf(files, row),
+                    hazard.problem() + ", for which delta-rs gives another year");
         }
     }
 
