@@ -7,7 +7,7 @@ if one application does both steps. `StaleRowsTest` has all eight. Near E4 and E
 
 - Collected values that the program puts into a statement as literals, as in `INSERT OVERWRITE … VALUES` or `SET n = 8`, but for a `NOT IN` list. `CopiesTest.norDoRowsThatWentThroughLiterals` is expected to fail.
   The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.whatCannotBeLostStopsNoOverwrite` and `aSelectStopsNoStatementWithPlainValues` require to run.
-- Rows that were collected by time travel, or were collected or copied from a batch read of the change feed. The program has named their versions.
+- Rows that were collected by time travel, or from a feed of changes that names its end. The program has named their versions.
 
 What follows is how things stood before there was such a way out.
 

@@ -31,8 +31,10 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  *
  * @param table the version whose columns they have, and with which a batch ends
  * @param after the version after which a batch begins
+ * @param known the newest version when it was loaded. It counts as a read of that, or as time travel if it names its end
  */
-record ChangeTable(TableRef table, List<Field> fields, Layout layout, long after) implements SupportsRead {
+record ChangeTable(TableRef table, List<Field> fields, Layout layout, long after, TableRef known)
+        implements SupportsRead {
     ChangeTable {
         FileChanges.requireFreeNames(fields);
     }
@@ -42,7 +44,8 @@ record ChangeTable(TableRef table, List<Field> fields, Layout layout, long after
                 table.ref().asTimeTravel(),
                 table.definition().schema(),
                 table.layout(),
-                table.ref().version());
+                table.ref().version(),
+                table.ref().asTimeTravel());
     }
 
     static ChangeTable ofRange(LedgerlineTable table, CaseInsensitiveStringMap options) {
@@ -57,8 +60,14 @@ record ChangeTable(TableRef table, List<Field> fields, Layout layout, long after
             throw LedgerlineException.badRequest("The change feed would end with version " + end.version()
                     + ", before it starts with version " + (origin.version() + 1) + ".");
         }
+        TableRef known = table.ref().at(newest.version());
+        boolean namesItsEnd = options.containsKey("endingVersion") || end.version() < newest.version();
         return new ChangeTable(
-                table.ref().at(end.version()).asTimeTravel(), end.schema(), Layout.of(end), origin.version());
+                table.ref().at(end.version()).asTimeTravel(),
+                end.schema(),
+                Layout.of(end),
+                origin.version(),
+                namesItsEnd ? known.asTimeTravel() : known);
     }
 
     StructType rows() {
@@ -100,6 +109,7 @@ record ChangeTable(TableRef table, List<Field> fields, Layout layout, long after
 
         @Override
         public Batch toBatch() {
+            Provenance.watch(feed.known, null, null);
             return this;
         }
 

@@ -51,7 +51,8 @@ final class EarlierRows {
     static EarlierRows behindSources(TableRef table, boolean takesUnlistedRows) {
         List<Source.Untraced> rows = RunningStatement.untraced(table);
         List<Source.Stored> places = RunningStatement.placesBesides(table);
-        TableMemory memory = places.isEmpty() ? Provenance.memory(table) : Provenance.memoryUpToNow(table);
+        TableMemory memory =
+                places.isEmpty() && rows.isEmpty() ? Provenance.memory(table) : Provenance.memoryUpToNow(table);
         List<TableMemory.Held> looks = new ArrayList<>(
                 takesUnlistedRows ? memory.copies().at(places) : memory.copies().latestAt(places));
         if (looks.isEmpty() && takesUnlistedRows && !places.isEmpty()) {
@@ -59,6 +60,9 @@ final class EarlierRows {
             looks.addAll(memory.latestBehind(ANY_COLLECTED));
         }
         looks.addAll(memory.behind(rows));
+        if (takesUnlistedRows) {
+            looks.addAll(memory.copiesBefore(rows));
+        }
         return new EarlierRows(table, looks, memory.latestBehind(rows));
     }
 

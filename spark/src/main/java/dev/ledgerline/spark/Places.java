@@ -20,6 +20,7 @@ import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.streaming.sources.MemoryPlan;
 
 /** Finds the folders and tables that a plan reads and writes. */
 final class Places {
@@ -36,7 +37,9 @@ final class Places {
         } else if (leaf instanceof DataSourceV2Relation read) {
             return List.of(of(read.table()));
         }
-        return leaf instanceof HiveTableRelation ? List.of(Source.Stored.UNKNOWN) : List.of();
+        return leaf instanceof HiveTableRelation || leaf instanceof MemoryPlan
+                ? List.of(Source.Stored.UNKNOWN)
+                : List.of();
     }
 
     static Optional<Destination> writtenBy(LogicalPlan command) {

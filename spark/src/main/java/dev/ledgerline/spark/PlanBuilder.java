@@ -157,7 +157,11 @@ final class PlanBuilder
                     ? rewrite.scanOf(plan(), columns, pushed())
                     : new PlanScan(plan(), columns, pushed());
         }
-        Provenance.watch(scan.files(), scan.columnsUsed());
+        TableRef read = scan.files().table();
+        Provenance.watch(
+                read.isTimeTravel() ? table.asKnownToProgram() : read,
+                scan.files().where(),
+                scan.columnsUsed());
         return scan;
     }
 

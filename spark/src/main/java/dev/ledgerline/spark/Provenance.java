@@ -49,6 +49,7 @@ import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
 import org.apache.spark.storage.RDDInfo;
+import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /**
@@ -92,23 +93,21 @@ final class Provenance extends SparkListener {
     private Provenance() {}
 
     /** Comes before any scan of the table. One that is planned outside an execution will end unannounced. */
-    static void watch(FileSelection files, Set<String> columns) {
-        TableRef table = files.table();
+    static void watch(TableRef table, @Nullable String where, @Nullable Set<String> columns) {
         TableMemory memory = memory(table);
+        memory.scanning(
+                table.version(), Source.Way.DRIVER, NamedExpression.newExprId().id());
         if (table.isTimeTravel()) {
-            memory.expectCopies();
             return;
         }
         of(SparkSession.active().sparkContext()).caches.watch(SparkSession.active());
-        memory.scanning(
-                table.version(), Source.Way.DRIVER, NamedExpression.newExprId().id());
         memory.scanning(
                 table.version(),
                 Source.Way.RDD,
                 SparkSession.active().sparkContext().newRddId());
         if (RunningStatement.isNoneOrABatch()) {
             for (Source.Way way : Source.Way.values()) {
-                memory.add(Look.unannounced(way, table.version(), files.where(), columns));
+                memory.add(Look.unannounced(way, table.version(), where, columns));
             }
         }
     }
@@ -117,11 +116,13 @@ final class Provenance extends SparkListener {
         return of(SparkSession.active().sparkContext()).memoryOf(table);
     }
 
-    /** With every read that has ended. */
+    /** With every read that has ended, and that of the micro-batch whose code runs on this thread. */
     static TableMemory memoryUpToNow(TableRef table) {
         TableMemory memory = memory(table);
-        if (memory.mayHaveCopies()) {
-            catchUp(SparkSession.active().sparkContext());
+        if (memory.isScanned()) {
+            SparkContext spark = SparkSession.active().sparkContext();
+            catchUp(spark);
+            RunningStatement.enclosingBatch().ifPresent(of(spark)::noteStreamed);
         }
         return memory;
     }
@@ -200,6 +201,8 @@ final class Provenance extends SparkListener {
             sources.addAll(Places.readBy((LogicalPlan) leaf));
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
                 sources.add(table.ref().isTimeTravel() ? new Source.TimeTravel(table.asKnownToProgram()) : table.ref());
+            } else if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof ChangeTable feed) {
+                sources.add(feed.known().isTimeTravel() ? new Source.TimeTravel(feed.known()) : feed.known());
             } else if (leaf instanceof LogicalRDD rows) {
                 addSources(madeAt(leaf), rows.rdd(), sources);
             } else if (leaf instanceof ExternalRDD<?> objects) {
@@ -351,6 +354,8 @@ final class Provenance extends SparkListener {
                 for (Source source : handedOver(end)) {
                     if (source instanceof TableRef table) {
                         memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
+                    } else if (source instanceof Source.Stored place) {
+                        memories.values().forEach(memory -> memory.collectedFrom(place));
                     }
                 }
             }

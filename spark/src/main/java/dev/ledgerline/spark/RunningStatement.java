@@ -209,8 +209,13 @@ final class RunningStatement {
      * The micro-batch whose {@code foreachBatch} runs the statement. Its rows come as an RDD, whose lineage leaves out
      * what was broadcast, so it counts as the source of any RDD.
      */
-    private static Optional<QueryExecution> feedingBatch(QueryExecution statement) {
+    private static Optional<IncrementalExecution> feedingBatch(QueryExecution statement) {
+        return enclosingBatch().filter(batch -> Provenance.readsRdds(statement));
+    }
+
+    static Optional<IncrementalExecution> enclosingBatch() {
         return execution(SQLExecution.EXECUTION_ROOT_ID_KEY())
-                .filter(root -> root instanceof IncrementalExecution && Provenance.readsRdds(statement));
+                .filter(IncrementalExecution.class::isInstance)
+                .map(IncrementalExecution.class::cast);
     }
 }

@@ -30,14 +30,21 @@ final class Scans {
     /** Rows that were made earlier may be from any file. So may those of a scan that Spark found no need for. */
     static @Nullable String where(QueryExecution query, TableRef table) {
         if (Trees.nodes(query.optimizedPlan(), LeafNode.class).stream()
-                .anyMatch(leaf -> leaf instanceof LogicalRDD
-                        || leaf instanceof ExternalRDD
-                        || leaf instanceof InMemoryRelation)) {
+                        .anyMatch(leaf -> leaf instanceof LogicalRDD
+                                || leaf instanceof ExternalRDD
+                                || leaf instanceof InMemoryRelation)
+                || readsFeed(query, table)) {
             return null;
         }
         return Read.anyOf(of(query, table).stream()
                 .<@Nullable String>map(scan -> scan.files().where())
                 .toList());
+    }
+
+    private static boolean readsFeed(QueryExecution query, TableRef table) {
+        return Trees.nodes(query.normalized(), DataSourceV2Relation.class).stream()
+                .anyMatch(relation -> relation.table() instanceof ChangeTable feed
+                        && feed.table().isSameTable(table));
     }
 
     /** Whether the query is a {@code show()}. */
@@ -51,7 +58,7 @@ final class Scans {
         LogicalPlan plan = query.normalized();
         List<LogicalPlan> steps = Trees.nodes(plan, LogicalPlan.class);
         List<PlanScan> scans = of(query, table);
-        Set<String> columns = scans.isEmpty() || Provenance.readsRdds(query)
+        Set<String> columns = scans.isEmpty() || Provenance.readsRdds(query) || readsFeed(query, table)
                 ? null
                 : scans.stream().flatMap(scan -> scan.columnsUsed().stream()).collect(Collectors.toSet());
         Look.Gave gave = isCollected && !Provenance.readsRdds(query) ? Look.Gave.RESULT : Look.Gave.UNKNOWN;
@@ -72,7 +79,7 @@ final class Scans {
     }
 
     private static boolean keepsEveryRow(LogicalPlan step) {
-        return step instanceof DataSourceV2Relation
+        return (step instanceof DataSourceV2Relation relation && !(relation.table() instanceof ChangeTable))
                 || step instanceof SubqueryAlias
                 || step instanceof Sort
                 || (step instanceof Project project && project.projectList().forall(Attribute.class::isInstance));

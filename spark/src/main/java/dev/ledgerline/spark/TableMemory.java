@@ -96,7 +96,6 @@ final class TableMemory {
 
     private final List<Held> looks = new ArrayList<>();
     private final Copies copies = new Copies();
-    private boolean expectsCopies;
 
     /** The newest version that had been scanned, by the {@link Source.Untraced#madeAt} that was due then. */
     private final Map<Source.Way, NavigableMap<Long, Long>> scanned = new EnumMap<>(Source.Way.class);
@@ -129,13 +128,19 @@ final class TableMemory {
         return copies;
     }
 
-    /** For time travel and streams, of which only copies count. */
-    synchronized void expectCopies() {
-        expectsCopies = true;
+    /** The program has got rows from this place, and so from the reads that were copied there. */
+    void collectedFrom(Source.Stored place) {
+        copies.latestAt(List.of(place)).forEach(copy -> add(copy.look()));
     }
 
-    synchronized boolean mayHaveCopies() {
-        return expectsCopies || isScanned();
+    /**
+     * The copies that were there when the program made these rows. It can have read them without Spark. They count until it
+     * collects the whole table, or repeats a read after a refusal.
+     */
+    synchronized List<Held> copiesBefore(Collection<Source.Untraced> rows) {
+        return copies.anywhere().stream()
+                .filter(copy -> rows.stream().anyMatch(some -> mayRestOn(some, copy, copy.replacedAt)))
+                .toList();
     }
 
     synchronized boolean isScanned() {
@@ -158,6 +163,11 @@ final class TableMemory {
                     && held.isRepeatedBy(look)) {
                 held.repeatedAt = Math.min(held.repeatedAt, look.version());
             }
+        }
+        if (look.way() == Source.Way.DRIVER && (isRetry || look.gave() == Look.Gave.TABLE)) {
+            copies.anywhere().stream()
+                    .filter(copy -> copy.look.version() < look.version())
+                    .forEach(copy -> copy.replacedAt = Math.min(copy.replacedAt, look.version()));
         }
         if (looks.stream().noneMatch(held -> held.look.equals(look))) {
             looks.add(new Held(look));

@@ -43,7 +43,6 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
         this.table = table.asTimeTravel();
         this.layout = layout;
         this.options = options;
-        Provenance.memory(table).expectCopies();
     }
 
     /** The newest version that has been read whole by this offset. */
@@ -102,6 +101,7 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
 
     @Override
     public InputPartition[] planInputPartitions(Offset start, Offset end) {
+        Provenance.watch(readBy(end), null, null);
         Progress to = StreamOffset.progressIn(end).orElseThrow();
         StreamPosition from =
                 StreamOffset.progressIn(start).map(Progress::reached).orElse(to.origin());

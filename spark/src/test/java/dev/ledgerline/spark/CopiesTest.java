@@ -5,6 +5,7 @@ import static dev.ledgerline.spark.Jobs.runOnceItSaysThatItsRowsArePlainValues;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.appendOutside;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.KnownBug;
@@ -13,10 +14,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.streaming.DataStreamWriter;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -209,6 +216,101 @@ class CopiesTest extends OnSpark {
         assertThat(spark.table(table).count()).isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", " VERSION AS OF 1"})
+    void rowsThatWereCollectedFromACopyAreAsOldAsIt(String version) throws Exception {
+        String all = "SELECT * FROM " + table + version;
+        String copy = write(spark.sql(all), "staged");
+        product.output("delete", Jobs.clientOf(table).name(), "--where", "id = 3");
+        String rows = viewOf(spark.table(copy).distinct().collectAsList());
+
+        assertRefused(
+                table,
+                () -> sql("MERGE INTO " + table + " t USING " + rows
+                        + " s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *"));
+        assertRefused(table, () -> overwriteFrom(rows));
+
+        overwriteFrom(viewOf(spark.table(write(spark.sql(all), "staged")).collectAsList()));
+        assertThat(spark.table(table).count()).isEqualTo(version.isEmpty() ? 3 : 4);
+    }
+
+    @Test
+    void aProgramMayHaveReadItsCopyWithoutSparkUnlessItsRowsAreOlder() throws Exception {
+        Dataset<Row> older = spark.table(viewOf(List.of(RowFactory.create(9, "z"))));
+        copyTo("for_pandas");
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> overwriteFrom(viewOf(List.of(RowFactory.create(7, "a")))));
+
+        older.write().mode("overwrite").insertInto(table);
+        assertThat(ReadsOfTheTargetTest.ids(table)).containsExactly(9);
+    }
+
+    @Test
+    void aGlanceAtTheTableEndsThatOnlyIfItIsRepeatedAfterTheRefusal() throws Exception {
+        copyTo("for_pandas");
+        appendOutside(table, 4, "d");
+        Runnable job =
+                () -> overwriteFrom(viewOf(spark.table(table).where("id > 3").collectAsList()));
+
+        assertRefused(table, job);
+        job.run();
+
+        assertThat(ReadsOfTheTargetTest.ids(table)).containsOnly(4, 7);
+    }
+
+    @Test
+    void rowsThatAStreamGaveTheProgramAreRefusedUntilItHasCaughtUp() throws Exception {
+        List<Row> kept = new CopyOnWriteArrayList<>();
+        VoidFunction2<Dataset<Row>, Long> keep = (batch, number) -> kept.addAll(batch.collectAsList());
+        stream().foreachBatch(keep).start().awaitTermination();
+        appendOutside(table, 4, "d");
+        assertRefused(table, () -> overwriteFrom(viewOf(kept)));
+
+        stream().foreachBatch(keep).start().awaitTermination();
+        overwriteFrom(viewOf(kept));
+
+        assertThat(spark.table(table).count()).isEqualTo(5);
+    }
+
+    @Test
+    void soAreThoseOfTheBatchThatIsRunning() {
+        VoidFunction2<Dataset<Row>, Long> rewrite = (batch, number) -> {
+            String rows = viewOf(batch.collectAsList());
+            appendOutside(table, 4, "d");
+            overwriteFrom(rows);
+        };
+
+        assertThatThrownBy(() -> stream().foreachBatch(rewrite).start().awaitTermination())
+                .hasStackTraceContaining("is out of date");
+    }
+
+    @Test
+    void andThoseInASinkInMemory() throws Exception {
+        stream().format("memory").queryName("streamed_rows").start().awaitTermination();
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> overwriteFrom("streamed_rows"));
+    }
+
+    @Test
+    void aFeedWithoutAStatedEndIsAReadOfItsLastVersion() throws Exception {
+        Dataset<Row> feed = spark.read()
+                .option("readChangeFeed", true)
+                .option("startingVersion", 1)
+                .table(table)
+                .select("id", "part");
+        String collected = viewOf(feed.collectAsList());
+        String copy = write(feed, "feed");
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> overwriteFrom(collected));
+        assertRefused(table, () -> overwriteFrom(copy));
+        feed.where("id = 3").write().mode("overwrite").insertInto(table);
+
+        assertThat(ReadsOfTheTargetTest.ids(table)).containsExactlyInAnyOrder(3, 4);
+    }
+
     @Test
     void aCopyThatIsOlderThanTheJobsReadIsGuardedToo() throws Exception {
         Path copy = Files.writeString(folder.resolve("older.csv"), "7,a\n");
@@ -248,14 +350,21 @@ class CopiesTest extends OnSpark {
                 .isOne();
     }
 
-    private String streamTo(String name) throws Exception {
-        spark.readStream()
+    private static String viewOf(List<Row> rows) {
+        spark.createDataFrame(rows, StructType.fromDDL("id INT, part STRING")).createOrReplaceTempView("of_program");
+        return "of_program";
+    }
+
+    private DataStreamWriter<Row> stream() {
+        return spark.readStream()
                 .table(table)
                 .writeStream()
                 .option("checkpointLocation", folder.resolve("checkpoint").toString())
-                .trigger(Trigger.AvailableNow())
-                .start(folder.resolve(name).toString())
-                .awaitTermination();
+                .trigger(Trigger.AvailableNow());
+    }
+
+    private String streamTo(String name) throws Exception {
+        stream().start(folder.resolve(name).toString()).awaitTermination();
         return "parquet.`" + folder.resolve(name) + "`";
     }
 
