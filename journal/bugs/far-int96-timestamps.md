@@ -9,7 +9,8 @@ Fixed. Listed as formats/05. Breaks E11, D8.
 **Cause.** Arrow decodes INT96 to 64-bit nanoseconds, which overflow. INT96 counted as safe.
 
 **Fix.** A used INT96 column must lie within 1677 to 2262, by its committed bounds or [its values](pyiceberg-unbounded-int96.md).
-Otherwise PyIceberg is refused it, and an export is [closed to delta-rs and Polars](../export-caveats.md). Spark and Delta Kernel read the right years.
+Otherwise PyIceberg is refused it, and so is an export into the table's own folder, which is meant for delta-rs and Polars too.
+One into any other folder is [closed to those two](../export-caveats.md), and Spark and Delta Kernel read the right years.
 The case's script was replaced by one
 that also takes a `PanicException` with the catalog's message for a refusal, since Polars wraps it so.
 
@@ -18,5 +19,5 @@ that also takes a `PanicException` with the catalog's message for a refusal, sin
 
 **Cost.** Columns without bounds are read.
 
-**Tried.** At first the whole export was refused, which kept it from the two readers that are right. Column mapping, absolute URIs and eight
+**Tried.** At first every export was refused, which kept it from the two readers that are right. Column mapping, absolute URIs and eight
 other reader features do not stop delta-rs's SQL. `variantShredding` does, as it does for deletion vectors, and the test fails once delta-rs learns it.

@@ -233,7 +233,11 @@ class MisleadingFilesTest {
         String columns = "array(TIMESTAMP '" + year + "-12-31') AS times";
         commit(TABLE.withColumns(List.of(times)), "port=a%3Db", columns, "CORRECTED", null);
 
-        Path exported = workspace.export(At.newest(), workspace.tableFolder());
+        if (!readable) {
+            assertThatThrownBy(() -> workspace.export(At.newest(), workspace.tableFolder()))
+                    .hasMessageContainingAll("'times' as INT96", "another folder");
+        }
+        Path exported = readable ? workspace.export(At.newest(), workspace.tableFolder()) : workspace.export();
 
         assertThat(Delta.rows(exported)).singleElement().asString().contains(year + "-12-31");
         assertThat(Delta.readWithKernel(exported, AlwaysTrue.ALWAYS_TRUE))

@@ -26,6 +26,9 @@ final class Caveats {
     private final boolean cameWithMapping;
     private final ReadableTypes types;
     private final String target;
+    /** Only then is it meant for delta-rs and Polars too. */
+    private final boolean isInPlace;
+
     private final Map<Caveat, String> notices = new ConcurrentSkipListMap<>();
 
     Caveats(TableDefinition table, String tableFolder, String target) {
@@ -34,8 +37,8 @@ final class Caveats {
         changed = ChangedColumns.of(table);
         cameWithMapping = table.cameWithMapping();
         types = new ReadableTypes(table);
-        if ((tableFolder + "/").startsWith(target + "/")
-                && !SAME_AS_URL.matcher(target).matches()) {
+        isInPlace = (tableFolder + "/").startsWith(target + "/");
+        if (isInPlace && !SAME_AS_URL.matcher(target).matches()) {
             add(Caveat.POLARS_MAY_FAIL, "The folder " + target + " has a character that URLs escape", "move the store");
         }
         table.schema().forEach(this::inspectName);
@@ -63,6 +66,15 @@ final class Caveats {
                 Caveat.MAPS_COLUMNS,
                 location + " lies in a null partition, which Polars lets through filters such as !=",
                 "give those rows a partition value");
+    }
+
+    void addForFarTime(String location, String problem) {
+        String harm = problem + ", for which delta-rs and Polars give another year";
+        if (isInPlace) {
+            throw LedgerlineException.badRequest("%s %s. %s Or export to another folder, for Spark and Delta Kernel."
+                    .formatted(location, harm, Hazards.REMEDY));
+        }
+        addForFile(Caveat.BARS_DELTA_RS, location, harm);
     }
 
     void addForSkippedDay(String location) {

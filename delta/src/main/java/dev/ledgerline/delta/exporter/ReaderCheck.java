@@ -179,10 +179,7 @@ final class ReaderCheck {
                 throw LedgerlineException.badRequest("%s %s, so Delta Lake's readers may give wrong rows for it. %s"
                         .formatted(locationOf(files, row), hazard.problem(), Hazards.REMEDY));
             }
-            caveats.addForFile(
-                    Caveat.BARS_DELTA_RS,
-                    locationOf(files, row),
-                    hazard.problem() + ", for which delta-rs gives another year");
+            caveats.addForFarTime(locationOf(files, row), hazard.problem());
         }
     }
 
