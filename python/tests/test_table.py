@@ -252,6 +252,12 @@ class TableTest(rig.Cluster):
         self.assertEqual([group.column(i).is_stats_set for i in range(6)], [False, True, False, True, True, False])
         self.assertNotIn("notice", self.command("verify", table.name, "--data").lower())
 
+    def test_lists_of_lists_of_maps_may_all_be_empty(self) -> None:
+        schema = pa.schema({"legs": pa.list_(pa.list_(pa.map_(pa.string(), pa.int64())))})
+        table = self.new_table(schema)
+        table.append(pa.table({"legs": [[], None]}, schema))
+        self.assertEqual(table.scan().to_table()["legs"].to_pylist(), [[], None])
+
     def test_an_index_with_data_is_never_dropped(self) -> None:
         table = self.new_table(pa.schema([("id", pa.int64()), ("wall", pa.timestamp("us"))]))
         series = pd.DataFrame({"id": [1, 2]}, pd.date_range("2026-12-01", periods=2))

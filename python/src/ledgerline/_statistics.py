@@ -41,7 +41,8 @@ def leaves_of(array: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
     elif pa.types.is_map(array.type):
         yield from leaves_of(pa.chunked_array([each.values for each in array.chunks], array.type.field(0).type))
     elif is_list(array.type):
-        yield from leaves_of(pc.list_flatten(array))
+        # The function list_flatten would abort the process on an empty column of lists of maps.
+        yield from leaves_of(pa.chunked_array([each.flatten() for each in array.chunks], array.type.value_type))
     else:
         yield array
 
