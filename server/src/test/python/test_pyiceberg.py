@@ -490,6 +490,29 @@ class NullListsTest(unittest.TestCase):
             self.assertEqual(table.load().scan().to_arrow().to_pylist(), empty.to_pylist() * 2)
 
 
+class SmallIntegersTest(unittest.TestCase):
+    """Iceberg shows a byte or a short as an integer."""
+
+    def test_a_short_fits_in_lists_that_are_all_empty(self) -> None:
+        box = {"type": "struct", "fields": [{"name": "count", "type": "short"}]}
+        table = Fixture({"boxes": {"type": "array", "elementType": box, "containsNull": True}}, [])
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+        schema = pa.schema({"boxes": pa.list_(pa.struct({"count": pa.int32()}))})
+        stated = {"ledgerline.no-null-lists": "true"}
+
+        table.load().append(pa.table({"boxes": [[]]}, schema), stated)
+        wide = pa.table({"boxes": [[], [{"count": 40_000}]]}, schema)
+        self.assertRaisesRegex(BadRequestError, "is a short", table.load().append, wide, stated)
+        self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"boxes": []}])
+
+    def test_a_partition_value_out_of_range_is_refused_by_name(self) -> None:
+        table = Fixture({"dock": "byte"}, ["dock"])
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+
+        with self.assertRaisesRegex(BadRequestError, "300 in the partition column 'dock', which is a byte"):
+            table.load().append(pa.table({"dock": pa.array([300], pa.int32())}))
+
+
 class AppendedTextTest(unittest.TestCase):
     def append(self, length: int, **options: Any) -> Table:
         """Text at the end of a list, cut after so many bytes. With options for pyarrow, it comes by add_files."""

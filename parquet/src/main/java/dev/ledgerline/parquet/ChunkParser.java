@@ -17,6 +17,7 @@ final class ChunkParser {
     private final Thrift thrift;
     private final ColumnMetaData chunk = new ColumnMetaData();
     private long nans = -1;
+    private long present = -1;
     private @Nullable String obstacle;
 
     ChunkParser(Thrift thrift) throws TException {
@@ -40,6 +41,11 @@ final class ChunkParser {
         return nans;
     }
 
+    /** Whether its counts of levels show no value. pyarrow counts no null in a chunk of only empty lists. */
+    boolean holdsNoValue() {
+        return present == 0;
+    }
+
     /** An encoding of the chunk that DuckDB cannot decode. */
     @Nullable
     String obstacle() {
@@ -60,7 +66,17 @@ final class ChunkParser {
                 chunk.setStatistics(new Statistics());
                 thrift.fields(this::statistic);
             }
+            case 16 -> thrift.fields(this::sizeStatistic);
             default -> thrift.skip(field);
+        }
+    }
+
+    /** The last count of definition levels is that of the values. */
+    private void sizeStatistic(TField field) throws TException {
+        if (field.id == 3) {
+            thrift.elements(level -> present = thrift.readI64());
+        } else {
+            thrift.skip(field);
         }
     }
 

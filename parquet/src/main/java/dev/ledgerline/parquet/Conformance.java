@@ -42,7 +42,7 @@ public final class Conformance {
      */
     public FileStatistics admit(
             Pages file, long size, Map<String, @Nullable String> partitionValues, Predicate<Leaf> lacksNaN) {
-        StoredPartitions partitions = new StoredPartitions(table, vectorsOf(partitionValues)::get, 0, file);
+        StoredPartitions partitions = new StoredPartitions(table, vectorsOf(file, partitionValues)::get, 0, file);
         FooterStatistics.Gathering gathered = statistics.gather(lacksNaN);
         StoredFooter footer = StoredFooter.ofSize(
                 file.store(),
@@ -116,14 +116,21 @@ public final class Conformance {
         }
     }
 
-    private List<Vector> vectorsOf(Map<String, @Nullable String> partitionValues) {
+    private List<Vector> vectorsOf(Pages file, Map<String, @Nullable String> partitionValues) {
         List<Vector> vectors = new ArrayList<>();
         for (Field column : table.partitionColumns()) {
             ValueCodec codec = ValueCodec.of(column.type());
             Vector vector = codec.kind().newVector();
             String text = partitionValues.get(column.name());
             if (text != null) {
-                codec.parse(text, Rounding.EXACT, vector, 0);
+                try {
+                    codec.parse(text, Rounding.EXACT, vector, 0);
+                } catch (IllegalArgumentException e) {
+                    throw refusal(
+                            file,
+                            "has %s in the partition column '%s', which is a %s"
+                                    .formatted(text, column.name(), column.type()));
+                }
             }
             vectors.add(vector);
         }

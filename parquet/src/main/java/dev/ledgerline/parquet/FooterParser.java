@@ -277,7 +277,7 @@ final class FooterParser {
             if (StoredChunk.hasBounds(chunk)) {
                 boundedNulls.set(place);
             }
-        } else if (leaf.type == Type.INT32) {
+        } else if (leaf.type == Type.INT32 && (StoredChunk.hasBounds(chunk) || !parsed.holdsNoValue())) {
             noteWidth(place, statistics == null ? null : statistics.getMin_value());
             noteWidth(place, statistics == null ? null : statistics.getMax_value());
         }
