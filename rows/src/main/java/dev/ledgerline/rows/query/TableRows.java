@@ -72,7 +72,7 @@ final class TableRows implements AutoCloseable {
                     return String.join(
                             " UNION ALL ",
                             CountedRows.select(engine, definition, summary.counted()),
-                            FileScan.of(engine, definition, fetched),
+                            scanOf(engine, fetched),
                             rowsOf(others));
                 });
     }
@@ -121,7 +121,11 @@ final class TableRows implements AutoCloseable {
 
     private String atOnce(List<DataFile> files) {
         filesRead.addAndGet(files.size());
-        return FileScan.of(engine, definition, folder.fetch(files, engine.scratch()));
+        return scanOf(engine, folder.fetch(files, engine.scratch()));
+    }
+
+    private String scanOf(Engine reader, List<LocalFile> files) {
+        return UniqueKeys.in(FileScan.of(reader, definition, files), definition.schema());
     }
 
     private String inWaves(Iterable<DataFile> files, long likelyBytes) {
@@ -146,8 +150,7 @@ final class TableRows implements AutoCloseable {
             return wave.isEmpty()
                     ? null
                     : new StreamedTable.Piece(
-                            "FROM (" + FileScan.of(reader, definition, wave) + ") WHERE " + use.rowFilter(),
-                            () -> feed.release(wave));
+                            "FROM (" + scanOf(reader, wave) + ") WHERE " + use.rowFilter(), () -> feed.release(wave));
         }
 
         @Override
