@@ -1,6 +1,6 @@
 # Other engines' filters miss zeros, and a day of 1582
 
-Open.
+Open. [PyIceberg's part](pyiceberg-lists-missed-zeros.md) is fixed.
 
 **Found by** the model test, `verification/model`.
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** The engines apply these filters themselves. Arrow's `is_in`, delta-rs on its own table and Spark on its own Parquet files miss the zero too. The day probably moves when Spark pushes the filter through a calendar that lacks it; that was not traced.
 
-**Why it stays.** The files hold the right values, and no Delta log changes how a reader compares them. The Iceberg catalog could refuse PyIceberg such a list, which was not tried.
+**Why it stays.** The files hold the right values, and no Delta log changes how a reader compares them.
 
-**Test.** `test_a_list_finds_both_zeros` in `test_pyiceberg.py` is expected to fail. The model test does not put these filters to those readers.
+**Test.** The model test does not put these filters to those readers.
