@@ -10,7 +10,7 @@ Fixed: no rows are lost. A read that is under way can still fail. Listed as admi
 
 **Fix.** Before it commits, the import gives each file a spare under the table's `SpareRoot`: a hard link, or a copy on S3 and across mounts. Whatever hands out or opens an imported file asks `ImportedFiles`,
 which gives Delta's folder while the file is there, and the spares' folder afterwards. No entry changes, so older versions are served too. Vacuum deletes a spare under the claim of its path.
-Another import makes up for the spares of an earlier release's, also those of removed files that older versions need.
+Another import makes up for the spares of an earlier release's, also those of removed files that older versions and restores need (`verification/finds/operator/50`).
 
 A plan cannot ask a bucket for each file, so it lists 1,000 names. For the rest it goes by a note of the Delta version up to which nothing was removed. While Delta's log ends there, its vacuum may delete none of the files. Otherwise the plan gives the copies.
 

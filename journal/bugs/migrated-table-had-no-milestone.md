@@ -8,8 +8,8 @@ Fixed. Broke the promise that a lost object is detected.
 
 **Cause.** Only a takeover recorded a milestone.
 
-**Fix.** The migration records one too. A table of format 3 keeps the one that its release left, which lags by a moment if that was killed, until its next takeover.
+**Fix.** The migration records one too. In a store that format 3 has migrated, it makes up for them once (`verification/finds/operator/48`). A table of format 3 keeps the one that its release left, which lags by a moment if that was killed, until its next takeover.
 
-**Test.** `MigrationTest.aMigratedTableThatNobodyHasWrittenNoticesTheLossOfItsLastSlot`.
+**Test.** `MigrationTest.aMigratedTableThatNobodyHasWrittenNoticesTheLossOfItsLastSlot` and `soDoesOneThatFormat3HasMigrated`.
 
 **Cost.** The migration reads each log's end once more.

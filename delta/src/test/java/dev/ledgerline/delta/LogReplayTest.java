@@ -645,6 +645,30 @@ class LogReplayTest {
         assertThat(workspace.files()).containsKey("b").doesNotContainKey("ab");
     }
 
+    @ParameterizedTest
+    @CsvSource({"oslo,true", "porto,false"})
+    void aCompactionIsFollowedOnlyIfItsFilesAreStillInTheirPartition(String depot, boolean isFollowed)
+            throws IOException {
+        String file = "{'path':'%s','size':1,'partitionValues':{'depot':'%s'}";
+        commit(
+                1,
+                METADATA.replace("'partitionColumns':[]", "'partitionColumns':['depot']")
+                        .replace("}]}", "},{\\'name\\':\\'depot\\',\\'type\\':\\'string\\'}]}"),
+                "{'add':" + file.formatted("a", "oslo") + "}}");
+        workspace.importFrom(source);
+        commitToTable("{'add':" + file.formatted("a", depot) + ",'root':'"
+                + workspace.describe().root() + "'}}");
+        compact(2, "{'remove':" + file.formatted("a", "oslo") + "}}", "{'add':" + file.formatted("b", "oslo") + "}}");
+
+        if (isFollowed) {
+            workspace.importFrom(source);
+        } else {
+            assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("has changed or removed");
+        }
+
+        assertThat(workspace.files()).containsOnlyKeys(isFollowed ? "b" : "a");
+    }
+
     @Test
     void anImportedFileOutlastsDeltasVacuum() throws IOException {
         Path file = importFile(1, "day=1/a");

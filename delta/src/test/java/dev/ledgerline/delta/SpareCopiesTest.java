@@ -96,6 +96,7 @@ class SpareCopiesTest {
     void aLaterImportMakesUpForMissingCopiesAlsoOfOlderVersions() {
         open(true, true);
         assertThat(workspace.importFrom(delta, false).outlastsVacuum()).isFalse();
+        assertThat(workspace.importFrom(delta, false).outlastsVacuum()).isFalse();
         commit(1, LogReplayTest.remove("b", 0), add("c"));
         workspace.importFrom(delta, false);
         assertThat(spares.list("", "", 9)).isEmpty();

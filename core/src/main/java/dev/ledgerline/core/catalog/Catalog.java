@@ -104,6 +104,16 @@ public final class Catalog {
         return mark() != null;
     }
 
+    /** Whether format 3 has migrated the store, which gave its tables no milestones, and nobody has made up for that. */
+    public boolean lacksMilestones() {
+        byte[] mark = root.read(MARK);
+        return mark != null && Envelope.formatOf(mark) == 3 && root.size(MARK + "-milestones") < 0;
+    }
+
+    public void noteMilestones() {
+        Envelope.WITNESS.create(root, MARK + "-milestones", "");
+    }
+
     /** When the store was marked, by its own clock. */
     public OptionalLong markedMillis() {
         return root.storedMillis(MARK);

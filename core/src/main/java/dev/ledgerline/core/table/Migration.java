@@ -51,8 +51,23 @@ final class Migration {
 
     /** Returns whether no folder is left to examine. */
     private boolean run() {
+        List<String> unexamined = migrate(catalog.unmigrated());
+        if (!catalog.isMarked()) {
+            catalog.mark(unexamined);
+        }
+        if (catalog.lacksMilestones()) {
+            if (!migrate(catalog.names()).isEmpty()) {
+                return false;
+            }
+            catalog.noteMilestones();
+        }
+        return unexamined.isEmpty();
+    }
+
+    /** Returns those that are left. */
+    private List<String> migrate(List<String> folders) {
         List<String> unexamined = new ArrayList<>();
-        for (String name : catalog.unmigrated()) {
+        for (String name : folders) {
             try {
                 migrate(name);
             } catch (LedgerlineException e) {
@@ -60,10 +75,7 @@ final class Migration {
                 unexamined.add(name);
             }
         }
-        if (!catalog.isMarked()) {
-            catalog.mark(unexamined);
-        }
-        return unexamined.isEmpty();
+        return unexamined;
     }
 
     private void migrate(String name) {

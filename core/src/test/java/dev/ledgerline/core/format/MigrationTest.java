@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -228,6 +229,25 @@ public class MigrationTest {
     @Test
     void aMigratedTableThatNobodyHasWrittenNoticesTheLossOfItsLastSlot() {
         List<String> slots = store.objects().list("plain/_ledgerline/log/", "", 100);
+        start().migrate();
+
+        store.objects().delete(slots.subList(slots.size() - 1, slots.size()));
+
+        assertRefused(ErrorCode.CORRUPT, () -> describe("plain"));
+    }
+
+    @Test
+    void soDoesOneThatFormat3HasMigrated() {
+        List<String> slots = store.objects().list("plain/_ledgerline/log/", "", 100);
+        start().migrate();
+        store.objects().delete(store.objects().list("_catalog/plain/0-reached", "", 100));
+        ByteBuffer mark = ByteBuffer.wrap(
+                        store.objects().read("_catalog/_migrated").clone())
+                .put(5, (byte) 3);
+        CRC32C checksum = new CRC32C();
+        checksum.update(mark.array(), 0, mark.limit() - 4);
+        store.objects().delete(List.of("_catalog/_migrated"));
+        store.create("_catalog/_migrated", mark.putInt(mark.limit() - 4, (int) checksum.getValue()));
         start().migrate();
 
         store.objects().delete(slots.subList(slots.size() - 1, slots.size()));

@@ -49,6 +49,15 @@ final class ActionFeed {
         }
     }
 
+    /** Feeds an add of the file as a remove describes it. */
+    void describeRemoved(FileAction action) {
+        if (!action.isAdd() && action.name() != null) {
+            lines.raw("{\"add\":{\"path\":").string(action.path()).raw(",\"size\":0");
+            partitionValues(action.fields().path("partitionValues"));
+            endLine();
+        }
+    }
+
     void remove(String path) {
         lines.raw("{\"remove\":{\"path\":").string(path);
         endLine();

@@ -221,12 +221,16 @@ public final class DeltaImport {
         definition = before.definition();
         List<MaskedRun> held = table.read(At.version(before.version())).files();
         Change change = difference(table, held, true, sort -> sort.run(compactions.moves(), List.of(), Long.MIN_VALUE));
-        if (change.addCount() == 0 || change.removeCount() != compactions.replacedBy(change.addCount())) {
+        if (change.addCount() == 0
+                || change.removeCount() != compactions.replacedBy(change.addCount())
+                || hasMovedAnyOf(compactions, table, held)) {
             throw LedgerlineException.conflict(
                     name
                             + "has commits of its own, and has changed or removed a file that Delta has compacted since, so"
-                            + " Delta's new files would bring rows back. Stop Delta's VACUUM, and give the table copies"
-                            + " of its files with 'ledgerline backup' and 'ledgerline recover'.",
+                            + " Delta's new files would bring rows back."
+                            + (spares().areComplete()
+                                    ? " The table keeps links or copies of the earlier files."
+                                    : " Stop Delta's VACUUM, and run the import without --no-copies."),
                     before.version());
         }
         keepNewFiles(compactions.moves());
@@ -237,6 +241,16 @@ public final class DeltaImport {
                 .withSchemaVersion(before.version())
                 .withEpoch(app(), log.newestVersion());
         return resultOf(table, table.commit(change, options), change);
+    }
+
+    /** Whether a commit has given one of the replaced files other partition values. */
+    private boolean hasMovedAnyOf(Compactions compactions, Table table, List<MaskedRun> held) {
+        return compare(
+                table,
+                held,
+                true,
+                sort -> sort.removedBy(compactions.moves()),
+                (difference, sorted, runs) -> difference.hasMovedAnyOf(sorted.adds(), runs));
     }
 
     /** Only once the table is known to take them: vacuum never finds the spare of a file that was refused. */
@@ -316,6 +330,19 @@ public final class DeltaImport {
 
     private Change difference(
             Table table, List<MaskedRun> held, boolean onlyMovesRows, Function<LogSort, Change> actions) {
+        return compare(table, held, onlyMovesRows, actions, Difference::of);
+    }
+
+    private interface Comparison<T> {
+        T of(Difference difference, Change sorted, Runs runs);
+    }
+
+    private <T> T compare(
+            Table table,
+            List<MaskedRun> held,
+            boolean onlyMovesRows,
+            Function<LogSort, Change> actions,
+            Comparison<T> comparison) {
         try (Spill spill = resources.disk().newSpill()) {
             Runs runs = new Runs(spill, resources);
             Change sorted;
@@ -324,8 +351,10 @@ public final class DeltaImport {
             try (ChangeBuilder builder = new ChangeBuilder(schema, runs, 0, resources)) {
                 sorted = actions.apply(sortInto(builder, table, onlyMovesRows ? path -> {} : spares()::keep));
             }
-            return new Difference(definition, held, table::newRun, new Workers(resources).bytesEach(), onlyMovesRows)
-                    .of(sorted, runs);
+            return comparison.of(
+                    new Difference(definition, held, table::newRun, new Workers(resources).bytesEach(), onlyMovesRows),
+                    sorted,
+                    runs);
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -63,6 +64,25 @@ final class Difference {
         List<RunRef> adds = copy(sorted.adds(), runs, true);
         List<RunRef> removes = copy(sorted.removes(), runs, false);
         return new Change(adds, removes, !onlyMovesRows && (changesData || !removes.isEmpty()), sorted.digest());
+    }
+
+    /** Whether the table has one of these files in another partition. */
+    boolean hasMovedAnyOf(List<RunRef> adds, Runs runs) {
+        AtomicBoolean moved = new AtomicBoolean();
+        for (RunRef ref : adds) {
+            batches.forEachBatch(MaskedRun.whole(runs.open(ref)), 0, ref.rows(), files -> {
+                findLive(files.paths(), files.rows());
+                if (IntStream.range(0, files.rows())
+                        .anyMatch(row -> liveRows[row] >= 0 && isInAnotherPartition(files, row))) {
+                    moved.set(true);
+                }
+            });
+        }
+        return moved.get();
+    }
+
+    private boolean isInAnotherPartition(RowBatch adds, int row) {
+        return differ(adds, row, stream -> stream.role() == StreamId.Role.PARTITION);
     }
 
     private List<RunRef> copy(List<RunRef> sorted, Runs runs, boolean areAdds) {
@@ -132,9 +152,7 @@ final class Difference {
     /** Clears the flag of an add that is kept although it brings no rows. */
     private boolean keepAdd(RowBatch adds, int row) {
         int old = liveRows[row];
-        if (old < 0
-                || adds.sizes().get(row) != live.sizes().get(old)
-                || differ(adds, row, stream -> stream.role() == StreamId.Role.PARTITION)) {
+        if (old < 0 || adds.sizes().get(row) != live.sizes().get(old) || isInAnotherPartition(adds, row)) {
             changesData = true;
             return true;
         }

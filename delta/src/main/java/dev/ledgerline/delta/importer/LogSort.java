@@ -11,6 +11,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.delta.log.LogFile;
 import dev.ledgerline.delta.log.Workers;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,19 @@ final class LogSort {
 
     /** @param held files of the table that are to be removed unless the log leaves them live */
     Change run(List<LogFile> files, List<MaskedRun> held, long oldestRemovalMillis) {
+        return run(files, held, oldestRemovalMillis, ActionFeed::accept);
+    }
+
+    /** Adds of the files that some commits remove, with nothing but the partition values that they state. */
+    Change removedBy(List<LogFile> commits) {
+        return run(commits, List.of(), Long.MIN_VALUE, ActionFeed::describeRemoved);
+    }
+
+    private Change run(
+            List<LogFile> files,
+            List<MaskedRun> held,
+            long oldestRemovalMillis,
+            BiConsumer<ActionFeed, FileAction> take) {
         Replay replay = new Replay(files, resources);
         ActionFeed gone = new ActionFeed(table, dataFiles, times, oldestRemovalMillis, this::feed);
         replay.reconcile(held, gone::remove);
@@ -48,7 +62,7 @@ final class LogSort {
         new Workers(resources).run(files.size(), draw -> {
             ActionFeed actions = new ActionFeed(table, dataFiles, times, oldestRemovalMillis, this::feed);
             for (int file = draw.getAsInt(); file >= 0; file = draw.getAsInt()) {
-                replay.forEachNewest(file, actions::accept);
+                replay.forEachNewest(file, action -> take.accept(actions, action));
             }
             actions.flush();
         });

@@ -90,7 +90,7 @@ final class Spares {
     }
 
     boolean areComplete() {
-        return areComplete;
+        return notes.areSparesComplete();
     }
 
     private synchronized void copy(String path) {
