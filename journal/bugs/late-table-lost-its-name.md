@@ -1,16 +1,19 @@
-# A table that an old command has just imported can lose its name
+# A table that an old command had just imported could lose its name
 
-Open. Breaks B3 and R2.
+Fixed. Broke B3 and R2.
 
 **Found by** a model tester of the [fix that serves such tables](old-import-after-the-migration.md).
 
 **How it showed.** An `import` of format 2 was confirmed in an upgraded store. Before anybody had read or listed the table, a rename gave its name to another. A drop answered `not_found`, and the next read served the table.
 In a test, the loss of its last slot also went unnoticed.
 
-**Cause.** Only reads and listings give it its record, and no milestone.
+**Cause.** Only reads and listings gave it its record, and no milestone.
 
-**Fix.** Not made yet. Looking for such a table in `NameChanges.holderOf`, and recording a milestone, mended all three. But seed 69 of `SimulationTest` then broke `ONLY_A_LOST_TABLE_IS_CORRUPT`.
-Its trace shows no late table. A drop's coordinator dies after the seal and before the record, a plan begins, and the folder is removed by hand while it waits. `corrupt` is then right, but `Generations.refusedPlan`
-goes by the tables that counted as dropped when the plan began. So the judge seems wrong. Mending it needs a second reader, and this fix waits for that.
+**Fix.** Every change of a name looks for such a table first, and the record comes with a milestone.
 
-**Test.** `MigrationTest.suchATableKeepsItsNameFromOthers` is expected to fail.
+**Test.** `MigrationTest.suchATableKeepsItsNameFromOthers`, and the two after it.
+
+**A changed judge.** With the fix, seed 69 of `SimulationTest` broke `ONLY_A_LOST_TABLE_IS_CORRUPT`, though its trace has no late table. A drop's coordinator dies between the seal and the record, a plan begins,
+and the folder is removed by hand. The judge already held that this undoes the drop and loses the table, so `corrupt` is right. But it judged the plan by the drop. It now counts only drops that have their record. The seeds are unchanged.
+
+**Cost.** A change of a name that has no record looks into its folder once more.

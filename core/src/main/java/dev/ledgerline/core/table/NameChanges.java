@@ -270,6 +270,9 @@ final class NameChanges {
 
     private Holder holderOf(String name) {
         CatalogRecord record = catalog.newest(name);
+        if (record == null && finder.migrateLate(name)) {
+            record = catalog.newest(name);
+        }
         if (record == null || record.placement() == null) {
             return new Holder(record, null, null, null);
         }

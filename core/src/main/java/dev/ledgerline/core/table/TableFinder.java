@@ -66,12 +66,21 @@ final class TableFinder {
     OpenTable open(String name) {
         OpenTable table = tables.find(name);
         if (table == null && catalog.newest(name) == null) {
-            if (!new LateMigration(root, catalog, unnamed()).adopt(name)) {
+            if (!migrateLate(name)) {
                 throw notFound(name, null);
             }
             return tables.find(name);
         }
         return table;
+    }
+
+    /** See {@link LateMigration#adopt}. */
+    boolean migrateLate(String name) {
+        boolean isAdopted = new LateMigration(root, catalog, unnamed()).adopt(name);
+        if (isAdopted) {
+            recordMilestone(name);
+        }
+        return isAdopted;
     }
 
     /** Like {@link #open}, but the table must exist. */
@@ -107,7 +116,7 @@ final class TableFinder {
         Set<String> named = new TreeSet<>(catalog.names());
         root.folders("").stream()
                 .filter(folder -> Catalog.isName(folder) && wanted.test(folder) && !named.contains(folder))
-                .filter(new LateMigration(root, catalog, unnamed())::adopt)
+                .filter(this::migrateLate)
                 .forEach(named::add);
         List<String> folders = named.stream().filter(wanted).toList();
         boolean[] exist = new boolean[folders.size()];

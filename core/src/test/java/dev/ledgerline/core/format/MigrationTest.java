@@ -2,7 +2,6 @@ package dev.ledgerline.core.format;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -189,14 +188,39 @@ public class MigrationTest {
         assertThat(start().tables().contains("plain")).isEqualTo(!how.equals("copied"));
     }
 
-    @Test
-    @KnownBug(value = "late-table-lost-its-name", failsWith = "the refusal of a taken name")
-    void suchATableKeepsItsNameFromOthers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void suchATableKeepsItsNameFromOthers(boolean renames) {
         arriveAfterTheMigration(100);
 
-        Throwable refusal = catchThrowable(() -> start().table("reused").renameTo("plain", null));
+        assertRefused(ErrorCode.CONFLICT, () -> {
+            if (renames) {
+                start().table("reused").renameTo("plain", null);
+            } else {
+                start().create("plain", DEFINITION);
+            }
+        });
+        assertThat(describe("plain").version()).isOne();
+    }
 
-        assertThat(refusal).as("the refusal of a taken name").hasMessageContaining("exists already");
+    @Test
+    void suchATableCanBeDroppedAtOnce() {
+        arriveAfterTheMigration(100);
+
+        start().tableToEnd("plain", null).drop();
+
+        assertThat(start().tables()).containsExactly("reused");
+    }
+
+    @Test
+    void suchATableNoticesTheLossOfItsLastSlot() {
+        List<String> slots = store.objects().list("plain/_ledgerline/log/", "", 100);
+        arriveAfterTheMigration(100);
+        assertThat(start().tables()).contains("plain");
+
+        store.objects().delete(slots.subList(slots.size() - 1, slots.size()));
+
+        assertRefused(ErrorCode.CORRUPT, () -> describe("plain"));
     }
 
     @Test

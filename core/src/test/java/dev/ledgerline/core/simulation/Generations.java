@@ -165,10 +165,10 @@ final class Generations {
         world.store.objects().delete(world.store.objects().list(table.location + "/", "", Integer.MAX_VALUE));
     }
 
-    /** The ids of the tables that have been dropped by now. A seal that lands in a removed folder drops nothing. */
+    /** The ids of the tables that have been dropped for good by now. A seal alone can be lost with its folder. */
     Set<String> dropped() {
         return tables.values().stream()
-                .filter(table -> table.dropped && !(table.isLost && hasOnlyASeal(table)))
+                .filter(table -> table.dropped && !hasOnlyASeal(table))
                 .map(table -> table.id)
                 .collect(Collectors.toSet());
     }
