@@ -33,6 +33,7 @@ final class Address {
         }
         scheme = config.tls() == null ? "http" : "https";
         advertised = config.advertisedUrl() == null ? null : parseAdvertised(config.advertisedUrl());
+        requireTlsBeyondLoopback(config);
     }
 
     InetSocketAddress socket() {
@@ -43,8 +44,8 @@ final class Address {
         return socket.getAddress().isLoopbackAddress();
     }
 
-    void requireTlsBeyondLoopback(CoordinatorConfig config) {
-        if (config.tls() == null && !isLoopback() && !config.plainHttp()) {
+    private void requireTlsBeyondLoopback(CoordinatorConfig config) {
+        if (config.tokenFile() != null && config.tls() == null && !isLoopback() && !config.plainHttp()) {
             throw LedgerlineException.badRequest("Tokens would cross the network in the clear. Give --tls-cert and"
                     + " --tls-key, or pass --plain-http if nobody else can read that network.");
         }

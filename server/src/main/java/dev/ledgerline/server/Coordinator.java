@@ -73,7 +73,6 @@ public final class Coordinator implements AutoCloseable {
         Address address = new Address(config);
         Tokens tokens = config.tokenFile() == null ? null : new Tokens(config.tokenFile());
         Guard guard = new Guard(tokens, address.isLoopback(), address.hosts());
-        address.requireTlsBeyondLoopback(config);
         CoordinatorConfig.Tls pem = config.tls();
         SSLContext tls = pem == null ? null : PemFiles.toContext(pem.certificate(), pem.key());
         Admission admission = Admission.forHeap(config.heapBytes(), Stores.isRemote(config.store()));

@@ -42,12 +42,9 @@ class SecurityTest {
         CoordinatorConfig config = CoordinatorConfig.of(folder.resolve("store").toString(), folder.resolve("local"))
                 .withListen("0.0.0.0:0")
                 .withTokenFile(Files.writeString(folder.resolve("tokens"), TOKENS));
-        Address address = new Address(config);
 
-        assertThatThrownBy(() -> address.requireTlsBeyondLoopback(config))
-                .hasMessageContainingAll("--tls-cert", "--plain-http");
-        assertThatCode(() -> address.requireTlsBeyondLoopback(config.withPlainHttp(true)))
-                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> new Address(config)).hasMessageContainingAll("--tls-cert", "--plain-http");
+        assertThatCode(() -> new Address(config.withPlainHttp(true))).doesNotThrowAnyException();
     }
 
     @Test
