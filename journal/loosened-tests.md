@@ -9,7 +9,7 @@ A design review listed the tests that had become less strict since 307fced9. A c
 | The simulated remote store takes nothing back | Right for S3. A file server that does is left to `PipelineRacesTest` |
 | The referee drops unsettled slots, accepts returned objects and expires by the auditor's clock | As strict. Such slots are not in the log yet, any object but a root must return byte for byte, and the auditor's time does pass |
 | `KeyIndexTest`'s spill cap doubled | Restored to 8 MiB in five cases. Run with 8 MiB, the sixth is rightly refused: sorting one input spills more than that, before any merge. The same commit had made sorts leave memory to others |
-| `IngestTest` has shorter rounds and fewer checkpoints | **Weaker, and not restored.** Kills and the exact tally are the same, but a kill less often meets one of Flink's commits |
+| `IngestTest` has shorter rounds and fewer checkpoints | Weaker: a kill less often met one of Flink's commits. Restored to rounds of 20 s and a checkpoint every 500 ms |
 | The clock stops in the test of 300 uploads | As strict on memory and deadlock. It no longer bounds a wait; `MemoryBudgetTest` shows that one ends |
 | `ColumnIndexTest` has 120,000 rows | Moot: both tests went in 0f52fd75, which stored indexes beside their runs |
 | A remote read makes 8 requests, now 10 | As strict. The count is exact and the round trip is still one. It is the cost of fixes |
@@ -20,7 +20,7 @@ A design review listed the tests that had become less strict since 307fced9. A c
 | --- | --- |
 | `Harms` | Stricter: it finds a backup at work again |
 | `Commands` repeats a recovery with `--discard` | Sound. Both runs are judged |
-| `RunRules` | Could blame a right run: a repeat that the table's first commit stops while it copies. Mended; `RecoveryRulesTest.aRepeatMayBeStoppedByACommitThatCameWhileItCopied` |
+| `RunRules` | Could blame a right run: a repeat that the table's first commit stops while it copies. Mended; `RecoveryRulesTest.aRepeatMayBeStoppedByACommitThatCameWhileItCopied`. It also excused a repeat's `conflict` on a table that had no commit. Mended; `aRepeatIsNotStoppedByACommitThatWasNotYetSent` |
 | `RowRules` | Could blame a right run: a paused coordinator may open a killed command's merge over 10 s later. Mended; `RowRulesTest.aPausedCoordinatorMayOpenAKilledCommandsMergeMuchLater` |
 | `ChangedTablesExportTest` | Sound. "Refused" is any error of delta-rs, but other cases show that the same script reads an open export |
 | `HeldUpVacuum` | Stricter: the held-up batch always has all three files |

@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Small histories of the name that is backed up and recovered, each with one thing wrong. All begin with the table
@@ -291,6 +293,17 @@ class RecoveryRulesTest {
         assertThat(broken()).isEmpty();
 
         events.add(new Run(time++, time++, Job.REPLACE, "", 4, NONE, NONE, "", said));
+        assertThat(broken()).containsExactly(Promise.SOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pass --discard new.", "has had commits after version 5,"})
+    void aRepeatIsNotStoppedByACommitThatWasNotYetSent(String said) {
+        replace(5, 2);
+        plan("new", 5, 1L, 2L);
+        events.add(new Run(time++, time++, Job.REPLACE, "", 4, NONE, NONE, "", said));
+        commit("new", 4, 6);
+
         assertThat(broken()).containsExactly(Promise.SOUND);
     }
 

@@ -73,9 +73,7 @@ final class FlinkJob {
     private static Configuration settings(Path checkpoints) throws IOException {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "execution.checkpointing.interval",
-                "1s",
-                "execution.checkpointing.min-pause",
-                "1s",
+                "500ms",
                 "execution.checkpointing.dir",
                 Files.createDirectories(checkpoints).toUri().toString(),
                 "execution.checkpointing.externalized-checkpoint-retention",

@@ -29,7 +29,7 @@ class IngestTest {
     private static final int ROUNDS = Integer.getInteger("ingest.rounds", 2);
     private static final int PYTHON_WRITERS = Integer.getInteger("ingest.python", 2);
     private static final int PACKAGE_WRITERS = Integer.getInteger("ingest.package", 0);
-    private static final int ROUND_SECONDS = Integer.getInteger("ingest.roundSeconds", 10);
+    private static final int ROUND_SECONDS = Integer.getInteger("ingest.roundSeconds", 20);
     private static final int START_SECONDS = 15;
     private static final int EVENTS = (START_SECONDS + ROUNDS * ROUND_SECONDS) * EVENTS_PER_SECOND;
     private static final String SEQUENCER = "sequencer";

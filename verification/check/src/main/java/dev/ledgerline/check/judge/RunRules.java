@@ -1,9 +1,11 @@
 package dev.ledgerline.check.judge;
 
 import dev.ledgerline.check.history.Event.Command;
+import dev.ledgerline.check.history.Event.Exchange;
 import dev.ledgerline.check.history.Event.Fault;
 import dev.ledgerline.check.history.Event.Job;
 import dev.ledgerline.check.history.Event.Landed;
+import dev.ledgerline.check.history.Event.Offer;
 import dev.ledgerline.check.history.Event.Removal;
 import dev.ledgerline.check.history.Event.Run;
 import dev.ledgerline.check.history.History;
@@ -103,10 +105,36 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
     }
 
     /** Either it found them at its start, or the first of them came while it copied. */
-    private static boolean sparedCommitsOf(Holder holder, Run run) {
+    private boolean sparedCommitsOf(Holder holder, Run run) {
         Matcher overtaken = OVERTAKEN.matcher(run.said());
-        return run.said().contains("--discard " + holder.id)
-                || (overtaken.find() && holder.knownBefore(run.start()) <= Long.parseLong(overtaken.group(1)));
+        if (overtaken.find()) {
+            long version = Long.parseLong(overtaken.group(1));
+            return holder.knownBefore(run.start()) <= version && mayHavePassed(holder, version, run.end());
+        }
+        return run.said().contains("--discard " + holder.id) && mayHavePassed(holder, 0, run.end());
+    }
+
+    /** Whether a commit that was sent by then may have become a later version of the table. */
+    private boolean mayHavePassed(Holder holder, long version, long time) {
+        return history.all(Offer.class).stream()
+                .filter(offer -> offer.time() <= time)
+                .anyMatch(offer -> contents.landingOf(offer.serial())
+                        .map(landed -> landed.table().equals(holder.id) && landed.version() > version)
+                        .orElseGet(() -> mayHaveLandedUnseen(offer, holder)));
+    }
+
+    /** A table can end before all of its log was read, and an append does not say which table it reached. */
+    private boolean mayHaveLandedUnseen(Offer offer, Holder holder) {
+        if (offer.table().isEmpty()) {
+            return history.all(Run.class).stream()
+                    .filter(run -> run.job() == Job.APPEND && run.subject().equals(Long.toString(offer.serial())))
+                    .filter(Holders::mayHaveWritten)
+                    .anyMatch(run -> holders.during(run.start(), run.end()).contains(holder));
+        }
+        return offer.table().equals(holder.id)
+                && history.all(Exchange.class).stream()
+                        .filter(copy -> contents.offerOf(copy).equals(Optional.of(offer)))
+                        .anyMatch(copy -> !copy.call().answer().wroteNothing());
     }
 
     /** It cannot if that recovery reported its success, and this run reads another copy. */
