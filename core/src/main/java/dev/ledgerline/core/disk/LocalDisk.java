@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -40,6 +41,9 @@ public final class LocalDisk implements AutoCloseable {
     private final DiskSpace space;
     private final boolean temporary;
     private final AtomicLong lastNumber = new AtomicLong();
+
+    /** Files are opened again by their paths, and another process's files may have come into the directory. */
+    private final String scratchPrefix = "scratch-" + UUID.randomUUID() + "-";
 
     private LocalDisk(Path directory, FileChannel lock, DiskSpace space, boolean temporary) {
         this.temporary = temporary;
@@ -217,7 +221,8 @@ public final class LocalDisk implements AutoCloseable {
     }
 
     LocalFile newFile(LocalFolder folder) {
-        return new LocalFile(directory.resolve(folder.fileName).resolve("scratch-" + lastNumber.incrementAndGet()), 0);
+        return new LocalFile(
+                directory.resolve(folder.fileName).resolve(scratchPrefix + lastNumber.incrementAndGet()), 0);
     }
 
     private static FileChannel lock(Path directory) throws IOException {

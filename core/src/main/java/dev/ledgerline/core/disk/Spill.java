@@ -68,6 +68,7 @@ public final class Spill implements Store, AutoCloseable {
         }
         try {
             if (length > 0 && !found.file.read(offset, into, at, length)) {
+                requireIntact(offset < 0 || offset > found.file.size() - length);
                 throw CorruptException.shorterThan(name, offset + length);
             }
         } catch (IOException failure) {

@@ -4,10 +4,14 @@ import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * Gathers an object in a spill and sends it as one file. A multipart upload to S3 would hold 5 MiB of heap for each writer,
@@ -15,7 +19,6 @@ import java.util.zip.CRC32C;
  */
 public final class SpilledUpload implements Upload {
     private static final String SPILLED = "upload";
-    private static final int CHECKED_AT_ONCE_BYTES = 1 << 16;
 
     private final Store store;
     private final String name;
@@ -59,7 +62,12 @@ public final class SpilledUpload implements Upload {
             return;
         }
         spill.requireIntact(isAsWritten());
-        store.putFile(name, spill.pathOf(SPILLED));
+        try {
+            store.putFile(name, spill.pathOf(SPILLED));
+        } catch (RuntimeException failure) {
+            spill.requireIntact(isAsWritten());
+            throw failure;
+        }
         // Sending may take minutes, and the object may be a commit's only copy.
         boolean wasSentIntact = isAsWritten();
         if (!wasSentIntact) {
@@ -72,16 +80,15 @@ public final class SpilledUpload implements Upload {
         }
     }
 
+    /** Reads by the path, as the store does. The spill's open handle would outlast a replacement of the file. */
     private boolean isAsWritten() {
-        CRC32C found = new CRC32C();
-        long size = spill.size(SPILLED);
-        byte[] buffer = new byte[(int) Math.min(size, CHECKED_AT_ONCE_BYTES)];
-        for (long offset = 0; offset < size; offset += buffer.length) {
-            int length = (int) Math.min(buffer.length, size - offset);
-            spill.read(SPILLED, offset, buffer, 0, length);
-            found.update(buffer, 0, length);
+        try (var found =
+                new CheckedInputStream(new FileInputStream(spill.pathOf(SPILLED).toFile()), new CRC32C())) {
+            return found.transferTo(OutputStream.nullOutputStream()) == spill.size(SPILLED)
+                    && found.getChecksum().getValue() == written.getValue();
+        } catch (IOException unreadable) {
+            return false;
         }
-        return found.getValue() == written.getValue();
     }
 
     @Override

@@ -1,0 +1,15 @@
+# A commit was acknowledged with the bytes of an old local directory
+
+Fixed. Shown by `verification/finds/core/42`. Breaks B3 and F10.
+
+**Found by** an independent model tester.
+
+**How it showed.** On S3, a coordinator was paused amid a large commit, and its local directory was replaced by an older copy. The commit got its version, and every plan `corrupt`. If the file was only deleted, the commit got `internal`.
+
+**Cause.** The [check of an upload](damaged-spill-was-uploaded.md) read through an open handle, while the store opened the path anew. And every process numbered its spills from 1, so the path held an older run.
+
+**Fix.** A spill's name includes a random id of its process, so no other process's file can take its place. The check reads by the path, compares the length too, and also follows a failed upload.
+
+**Test.** `SpilledUploadTest.norIsOneWhoseFileIsRemovedOrReplacedUnderItsOpenHandle` and `noSpillHasThePathOfAnEarlierProcesses`.
+
+**Cost.** Two more opens of a local file for each upload.
