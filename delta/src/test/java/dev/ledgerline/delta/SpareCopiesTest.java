@@ -93,6 +93,16 @@ class SpareCopiesTest {
     }
 
     @Test
+    void anEntryWithoutAFileIsImportedAsItIs() {
+        open(true, true);
+        delta.delete(List.of("b"));
+
+        assertThat(workspace.importFrom(delta, true).outlastsVacuum()).isTrue();
+
+        assertThat(rootOf("b")).isEqualTo(delta.location());
+    }
+
+    @Test
     void aLaterImportMakesUpForMissingCopiesAlsoOfOlderVersions() {
         open(true, true);
         assertThat(workspace.importFrom(delta, false).outlastsVacuum()).isFalse();

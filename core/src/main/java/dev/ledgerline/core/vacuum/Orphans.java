@@ -127,9 +127,11 @@ final class Orphans {
             int taken = 0;
             while (taken < overdue.size() && noted.size() < PATHS_PER_ROUND) {
                 String note = overdue.get(taken++);
-                if (!notes.isOfImport(note) || hasCommitsOfItsOwn(state)) {
+                WriteNotes.Author author = notes.authorOf(note);
+                if (author != WriteNotes.Author.IMPORT || hasCommitsOfItsOwn(state)) {
                     used.add(note);
-                    noted.addAll(notes.pathsIn(note, state.id()));
+                    List<String> paths = notes.pathsIn(note, state.id());
+                    noted.addAll(author == WriteNotes.Author.VACUUM ? withoutNewFiles(paths, state, dryRun) : paths);
                 }
             }
             round(noted, state, dryRun, delete);
@@ -138,6 +140,21 @@ final class Orphans {
             }
             overdue = notes.overdue(nowMillis, overdue.get(taken - 1), NOTES_PER_ROUND);
         }
+    }
+
+    /** A file that was stored once more since its note gets another note, and so another day. */
+    private Set<String> withoutNewFiles(List<String> paths, TableState state, boolean dryRun) {
+        long oldMillis = table.clock().cutoffMillis(WriteNotes.PATIENCE);
+        List<String> young = storedAmong(paths).stream()
+                .filter(file -> file.storedMillis().orElse(Long.MIN_VALUE) > oldMillis)
+                .map(Dated::name)
+                .toList();
+        if (!dryRun) {
+            notes.write(state.id(), young, WriteNotes.Author.VACUUM);
+        }
+        Set<String> old = new HashSet<>(paths);
+        young.forEach(old::remove);
+        return old;
     }
 
     /** Until then a failed import may be run again, and a claim would keep its paths out. */

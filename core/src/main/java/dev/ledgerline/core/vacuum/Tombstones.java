@@ -17,6 +17,7 @@ import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.RetentionClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +28,14 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Remembers which files vacuum has lately deleted. Any of them may have been a new file under a dead name, whose commit
  * is yet to come. Of older ones the table keeps only {@link ForgottenPaths}. Thread-safe.
+ *
+ * @param repeatedWithin what held for deletes when this was made. A bucket's versioning may be turned on after they were sent
  */
-record Tombstones(TableLog table, Router router) {
+record Tombstones(TableLog table, Router router, Duration repeatedWithin) {
+    Tombstones(TableLog table, Router router) {
+        this(table, router, table.dataFiles().deletesRepeatWithin());
+    }
+
     /**
      * Comes after the last delete of {@code deleted} was answered, and before their claim is dropped.
      *
@@ -40,7 +47,9 @@ record Tombstones(TableLog table, Router router) {
 
     /** Rounded up, since only tombstones that are held equally long are merged. Otherwise a hold would never end. */
     private @Nullable Long heldUntilMillis() {
-        long periodMillis = table.dataFiles().deletesRepeatWithin().toMillis();
+        long periodMillis = Math.max(
+                repeatedWithin.toMillis(),
+                table.dataFiles().deletesRepeatWithin().toMillis());
         if (periodMillis == 0) {
             return null;
         }

@@ -264,6 +264,7 @@ public final class Vacuum {
                 table.versions().witnesses().giveUpClaimed(table.current());
             }
             long refusedBefore = refusedBatches.get();
+            Tombstones tombstones = new Tombstones(table, router);
             Deletes deletes = delete(dead, removed);
             if (dryRun || refusedBatches.get() > refusedBefore) {
                 // The next vacuum shares the claim, which then lasts.
@@ -276,7 +277,7 @@ public final class Vacuum {
                 router.send(new Request.FinishClaim(lasting.id()));
             }
             if (!deletes.sent().isEmpty()) {
-                new Tombstones(table, router).add(only(deletes.sent(), dead), isShortOfRoom);
+                tombstones.add(only(deletes.sent(), dead), isShortOfRoom);
             }
             router.send(new Request.FinishClaim(claim.id()));
         }
@@ -307,7 +308,7 @@ public final class Vacuum {
         private void putOff(List<String> newer) {
             if (!dryRun && !newer.isEmpty()) {
                 new WriteNotes(dataFiles, storage.platform())
-                        .write(table.current().id(), newer);
+                        .write(table.current().id(), newer, WriteNotes.Author.VACUUM);
                 LOG.info(
                         "Vacuum leaves {} files of {} for another day, since they were stored after their removal.",
                         newer.size(),

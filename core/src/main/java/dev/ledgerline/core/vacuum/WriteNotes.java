@@ -41,12 +41,18 @@ public final class WriteNotes {
     private final Platform platform;
     private final RetentionClock clock;
 
+    /** Those whose paths, unlike a writer's, may be used again. */
+    public enum Author {
+        IMPORT,
+        VACUUM
+    }
+
     private record Note(
             String tableId,
             List<String> paths,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Boolean ofImport) {}
+            Author by) {}
 
     /** @param folder the table's, where its data files lie */
     public WriteNotes(Store folder, Platform platform) {
@@ -60,15 +66,10 @@ public final class WriteNotes {
         return write(tableId, paths, null);
     }
 
-    /** For an import, whose next attempt needs the same paths. */
-    public List<String> writeForImport(String tableId, List<String> paths) {
-        return write(tableId, paths, true);
-    }
-
-    private List<String> write(String tableId, List<String> paths, @Nullable Boolean ofImport) {
+    public List<String> write(String tableId, List<String> paths, @Nullable Author by) {
         List<String> names = new ArrayList<>();
         for (int from = 0; from < paths.size(); from += PATHS_PER_NOTE) {
-            Note note = new Note(tableId, paths.subList(from, Math.min(paths.size(), from + PATHS_PER_NOTE)), ofImport);
+            Note note = new Note(tableId, paths.subList(from, Math.min(paths.size(), from + PATHS_PER_NOTE)), by);
             String name = startOfNames(nowMillis()) + new UUID(platform.randomLong(), platform.randomLong());
             folder.create(name, ByteBuffer.wrap(Json.toBytes(note)));
             names.add(name);
@@ -136,9 +137,10 @@ public final class WriteNotes {
                 : List.of();
     }
 
-    boolean isOfImport(String name) {
+    @Nullable
+    Author authorOf(String name) {
         Note note = read(name);
-        return note != null && Boolean.TRUE.equals(note.ofImport);
+        return note == null ? null : note.by;
     }
 
     private @Nullable Note read(String name) {

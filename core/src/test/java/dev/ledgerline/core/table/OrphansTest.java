@@ -52,7 +52,7 @@ class OrphansTest {
 
     @Test
     void theCopiesOfAnImportStayWhileItCanBeRunAgain() {
-        new WriteNotes(folder, cluster.clock).writeForImport(tableId, List.of("copy"));
+        new WriteNotes(folder, cluster.clock).write(tableId, List.of("copy"), WriteNotes.Author.IMPORT);
         folder.create("copy", ByteBuffer.allocate(1));
         noteAndStore("orphan");
         outwaitTheWriter();

@@ -175,6 +175,30 @@ class StoreDatesTest {
     }
 
     @Test
+    void aFileThatIsStoredOnceMoreGetsAnotherDay() {
+        node.commit(Edit.remove("file-1"));
+        for (int day = 0; day < 2; day++) {
+            cluster.clock.advance(LONGER.plusDays(1));
+            storeAgain("file-1");
+            assertThat(vacuum()).isZero();
+        }
+
+        cluster.clock.advance(LONGER.plusDays(1));
+
+        assertThat(vacuum()).isOne();
+    }
+
+    @Test
+    void aDeleteHoldsItsPathThoughVersioningIsTurnedOnMeanwhile() {
+        cluster.store.repeatDeletesWithin(Duration.ofMinutes(40));
+        node.pauseAt(Kind.DELETE.of("file-1"), () -> cluster.store.repeatDeletesWithin(Duration.ZERO));
+        removeAndVacuum("file-1");
+        storeAgain("file-1");
+
+        assertRefused(ErrorCode.CONFLICT, this::addAgain).hasMessageContaining("may land again");
+    }
+
+    @Test
     void aPathThatHadNoFileIsNeitherDeletedNorRefused() {
         node.commit(Edit.remove("file-1"));
         cluster.store.delete(List.of("t/file-1"));

@@ -365,7 +365,7 @@ public final class DeltaImport {
                 source,
                 table.folder(),
                 link,
-                copy -> noteNames.addAll(notes.writeForImport(tableId, List.of(copy))),
+                copy -> noteNames.addAll(notes.write(tableId, List.of(copy), WriteNotes.Author.IMPORT)),
                 definition,
                 header.mapsColumnsById(),
                 new Workers(resources).bytesEach() / 2);
