@@ -15,7 +15,7 @@ Each check of a term also reads [its end record](bugs/marker-that-came-back.md),
 | …its commit | 170, 160, 160 | 250, 220, 230 | 1,040, 850, 980 | 790, 1,160, 1,260 |
 
 A distant commit takes 55 ms longer, which is about one PUT there. The fix stays, since it turns a silent loss into `corrupt`.
-Plans did not slow down. Why their tail was shorter on the directory was not traced. Neither 60M files nor the greatest rate of commits was run.
+Plans did not slow down. Why their tail was shorter on the directory was not traced. The greatest rate of commits was not run.
 
 ## With the later fixes
 
@@ -29,3 +29,19 @@ Merges' results and small handles gained a stored record each. The same job ran 
 | Merge, s | 2.6, 3.1, 2.9 | 3.4, 3.6, 4.2 | 5.5, 5.5, 5.0 | 6.0, 5.6, 5.9 |
 
 A merge now takes up to a second longer. The distant p99 of 447 was not traced.
+
+## At 60M files
+
+`./ledgerline bench job --profile directory --files 60M --warm-up 60s --duration 100s` ran alternately at `70efe6d1` and `1e27e48e`, on the same kind of machine. All 16,726 answers of each run were right.
+
+| | Before | After |
+| --- | --- | --- |
+| Commits, mean | 6.1, 6.2, 6.7 | 10.2, 8.3, 9.4 |
+| Commits, p99 | 19.1, 18.0, 20.4 | 32.0, 21.5, 28.6 |
+| Small plans, worst p99 | 19.2, 18.6, 18.2 | 23.4, 20.5, 21.0 |
+| Older versions, p99 | 29.6, 48.3, 25.3 | 48.7, 38.4, 31.0 |
+| Merge, s | 8.3, 8.2, 6.7 | 10.9, 9.2, 10.3 |
+| …its plan and commit, s | 2.4, 2.2, 0.8 | 3.4, 3.0, 3.0 |
+| Peak resident memory, MiB | 904, 906, 918 | 904, 902, 912 |
+
+Commits and small plans now miss their target of 20 ms.
