@@ -16,6 +16,7 @@ wait for ever to put the other tasks into a queue of 1,000.
 | Turn the counting off | It is a setting of the session or the read, `aggregate-push-down`, and no table property |
 | Refuse the plan | Its request is that of `SELECT *`, which works |
 | Send the delete file with only the last tasks | Readers by position would give wrong rows before they failed |
+| Send all tasks as one page, so that only one worker waits | Each count would still keep a worker for ever, and the pool has one for each core |
 | Stop the workers by a page that fails late | A reader that is only slow would fail too, and cannot be told from one that has left |
 
 **Test.** `StockSparkTest.aPlanThatIsLeftAtItsFirstDeleteFileFreesItsWorkers`, expected to fail.

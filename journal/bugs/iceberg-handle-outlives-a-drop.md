@@ -30,6 +30,9 @@ arguments. A load's `config` reaches only the table's file access, and its metad
 replies, so the catalog cannot serve the new handle and refuse the old one. Nor does the reply stop it: it takes an
 unknown spec for none, and reads on.
 
+Nor can it refuse only programs that hold two handles. `old.refresh()` sends the same request as a second `load_table`. So "load, refresh, scan", which must give the new version, equals
+"load, load, scan the first", which must not.
+
 **Weighed and rejected.** Refusing both handles would fail the ordinary drop, create, load and read in one program.
 A spec id for each version would make a Java client's older handle fail, also whenever two readers share a catalog.
 Specs in each load that would break on the next table's files do not stop PyIceberg, which opens a spec only for a file that

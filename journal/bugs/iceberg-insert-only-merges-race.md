@@ -15,7 +15,12 @@ neither the version that was read nor a filter. It equals that of a blind append
 | --- | --- |
 | Honour the requirement on `main` | It holds the version of that last refresh, so both merges pass unless their commits overlap. Blind appends would conflict |
 | Have a plan leave a cookie, and check the next append against it | Cookies belong to the catalog object. Any earlier query would make a blind append conflict, and another thread's load or commit would clear a merge's |
+| Tie an append to its load by the folder of its files, and check it if that load was planned | Spark's catalog keeps one load for all statements by default. `SELECT id`, and then a blind `INSERT`, would conflict |
+| Stop merges by a bad `write.merge.mode` | Iceberg reads that only for a merge that is no plain append |
 | Refuse plans of tables that take appends | Ends every read of them |
+
+**Why no fix exists.** The catalog sees a load, a plan of the key column, a refresh and an append. A query of that column and then an `INSERT` of the same rows send the same, with the same files.
+That pair must succeed beside any other append (E21), and the merge must not. No reply suits both.
 
 Ledgerline's own connector checks such merges.
 

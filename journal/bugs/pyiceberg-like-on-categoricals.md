@@ -10,6 +10,7 @@ Open, in PyIceberg. Breaks E9.
 
 **On PyIceberg's own tables.** PyIceberg 0.11.1 with pyarrow 25 fails alike with no Ledgerline involved, whether its `add_files` or its own `append` put the rows there. Plain strings pass.
 
-**Why it stays.** The reader takes the type from the file, which the catalog does not rewrite. A refusal would only replace one error with another.
+**Why it stays.** The reader takes the type from the file, which the catalog does not rewrite. It applies the scan's own filter, so neither a residual nor an [empty vector](pyiceberg-misses-hidden-nans.md) avoids the call.
+A refusal would only replace one error with another, and would have each `LIKE` read the footers of conforming files.
 
 **Test.** `test_like_finds_the_rows_of_a_categorical_column`, expected to fail.

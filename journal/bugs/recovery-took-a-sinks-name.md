@@ -10,6 +10,6 @@ Fixed by refusal. Broke E21.
 
 **Fix.** A recovery asks too, before it copies anything, and gets the same `conflict`. A table whose log is damaged holds no name.
 
-**Test.** `SparkAppendTest.aNameStaysWithKafkaConnectUntilThatHasMovedOn`.
+**Test.** `SparkAppendTest.aNameStaysWithKafkaConnectWhileItsTableTakesAppends`.
 
 **Cost.** A recovery under a former name reads the renamed table's log.

@@ -15,3 +15,6 @@ Fixed, but for the case of `WholeFileTest.aSumUnderAnUnknownLabelIsNoData`, whic
 **Cost.** A file with such a label is read once more.
 
 **Not chosen.** The label alone would refuse a company named Total, and the sum alone the third row of 1, 2, 3. So a sum without a known label is data.
+
+**Why the rest is open.** A table may hold the row `Everything,12.5,7` as data. `query` then prints the test's file byte for byte, and `append` promises to read that back whole.
+To quote that row's label, `query` would have to add up every column that it prints, and every other program's file would still be refused for a chance sum.

@@ -223,11 +223,11 @@ public final class Recoveries {
     }
 
     private void requireNoSink(MarkedVersion table) {
-        if (table.takesAppends() && table.sinks().exist()) {
+        if (table.takesAppends()) {
             throw new LedgerlineException(
                     ErrorCode.CONFLICT,
-                    ("Kafka Connect writes to %s, and would drop its next batch once that table is replaced. Nothing was written."
-                                    + " Stop the sink and pass --discard %s. Then set its offsets back to the last records that the recovered table has.")
+                    ("%s takes Iceberg's appends, and a Kafka Connect sink would drop its next batch once that table is replaced. Nothing was written."
+                                    + " Stop any sink and pass --discard %s. Then set its offsets back to the last records that the recovered table has.")
                             .formatted(name, table.info().id()));
         }
     }

@@ -35,10 +35,6 @@ public record KafkaSinks(Map<String, StreamMark> marksByApp) {
                 .toList();
     }
 
-    public boolean exist() {
-        return !commits().isEmpty();
-    }
-
     /** Whether one has committed under this name, and under no other since. */
     public boolean mayUse(String tableName) {
         List<Commit> all = commits();

@@ -152,7 +152,7 @@ public final class Ledger implements AutoCloseable {
         names.bind(names.keyOf(requireName(name), "bind", key), expected, placement, tableId, highestOldVersion);
     }
 
-    /** Conflicts if a rename has freed the name, but Kafka Connect still commits under it. */
+    /** Conflicts if a rename has freed the name, but Kafka Connect may still commit under it. */
     public void requireNoSinkUnderFormerName(String name) {
         names.requireNoSinkUnderFormerName(requireName(name));
     }

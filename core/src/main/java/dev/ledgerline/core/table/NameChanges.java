@@ -404,24 +404,22 @@ final class NameChanges {
 
     private @Nullable LedgerlineException sinkInTheWayOf(String id, String name) {
         FormerNames.Found renamed = FormerNames.follow(catalog, name).orElse(null);
-        if (renamed == null
-                || renamed.name().equals(name)
-                || id.equals(renamed.tableId())
-                || !isFedUnder(name, renamed)) {
+        if (renamed == null || renamed.name().equals(name) || id.equals(renamed.tableId()) || !mayHaveSink(renamed)) {
             return null;
         }
         return LedgerlineException.conflict(
-                ("The table %1$s was renamed, but Kafka Connect last committed to it as %1$s, and would drop its next batch if another table had that name."
-                                + " Nothing was written. Have the sink commit under the new name. Or stop it once all its records have arrived, and set %2$s=false on the renamed table.")
+                ("The table %1$s was renamed, but takes Iceberg's appends. A Kafka Connect sink that writes to it as %1$s would drop its next batch if another table had that name."
+                                + " Nothing was written. Stop any such sink once all its records have arrived, and set %2$s=false on the renamed table until the name is taken.")
                         .formatted(name, TableProperties.ICEBERG_APPENDS),
                 0);
     }
 
-    private boolean isFedUnder(String formerName, FormerNames.Found table) {
+    /** Until its first commit, a sink looks like any reader. */
+    private boolean mayHaveSink(FormerNames.Found table) {
         try {
             MarkedVersion newest =
                     new Table(table.name(), table.tableId(), null, finder, this).describeWithMarks(At.newest());
-            return newest.takesAppends() && newest.sinks().mayUse(formerName);
+            return newest.takesAppends();
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.NOT_FOUND) {
                 throw new TableEndedException(table.name());

@@ -177,7 +177,9 @@ class SparkAppendTest extends StockSpark {
         create("former", PLAIN, "");
         client.table("former").renameTo("between");
         client.table("between").renameTo("present");
+        allowAppends("present", false);
         create("between", PLAIN, "");
+        allowAppends("present", true);
 
         load("former")
                 .newAppend()
@@ -186,13 +188,13 @@ class SparkAppendTest extends StockSpark {
 
         assertThatThrownBy(() -> spark.sql("INSERT INTO former " + PLAIN)).hasStackTraceContaining("renamed");
         assertThatThrownBy(() -> fromSpark("SELECT * FROM former")).hasStackTraceContaining("renamed");
-        assertThat(client.table("present").describe().version()).isOne();
+        assertThat(client.table("present").describe().version()).isEqualTo(3);
         client.table("present").drop();
         assertThatThrownBy(() -> load("former")).hasMessageContaining("cannot be found");
     }
 
     @Test
-    void aNameStaysWithKafkaConnectUntilThatHasMovedOn() throws Exception {
+    void aNameStaysWithKafkaConnectWhileItsTableTakesAppends() throws Exception {
         commitAsKafkaConnect(create("sunk", PLAIN, ""), 7);
         create("waiting", PLAIN, "");
         client.table("sunk").renameTo("sunk_away");
@@ -204,8 +206,14 @@ class SparkAppendTest extends StockSpark {
         assertThatThrownBy(() -> client.table("sunk").beginRecovery(new RecoveryRequest("a copy", false)))
                 .hasMessageContaining("Kafka Connect");
 
+        // The same round may still have files under the old name, and so may a second sink.
         commitAsKafkaConnect("sunk_old", 8);
+        assertThatThrownBy(() -> client.table("waiting").renameTo("sunk")).hasMessageContaining("Kafka Connect");
+
+        allowAppends("sunk_old", false);
         client.table("waiting").renameTo("sunk");
+        allowAppends("sunk_old", true);
+        commitAsKafkaConnect("sunk_old", 9);
 
         client.table("sunk_old").renameTo("sunk_older");
         allowAppends("sunk_older", false);
@@ -226,8 +234,8 @@ class SparkAppendTest extends StockSpark {
     }
 
     @Test
-    void aTableThatKafkaConnectWritesIsReplacedOnlyByItsId() throws Exception {
-        commitAsKafkaConnect(create("fed", PLAIN, ""), 7);
+    void aTableThatKafkaConnectMayWriteIsReplacedOnlyByItsId() throws Exception {
+        create("fed", PLAIN, "");
         client.table("fed").renameTo("fed_on");
         TableClient table = client.table("fed_on");
 
@@ -257,9 +265,6 @@ class SparkAppendTest extends StockSpark {
     }
 
     @Test
-    @KnownBug(
-            value = "rename-lost-a-kafka-connect-batch",
-            failsWith = "the table that the sink wrote its first batch for")
     void aNameStaysWithKafkaConnectBeforeItsFirstCommit() throws Exception {
         UUID written = load(create("unfed", PLAIN, "")).uuid();
         client.table("unfed").renameTo("unfed_old");
