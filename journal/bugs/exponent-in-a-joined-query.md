@@ -12,4 +12,4 @@ Fixed. The rest of [exponents](exponent-missed-its-float.md). Breaks W10.
 
 **Test.** `ExactLiteralsTest.anExponentSpellsAFloatInNullif` and `anExponentSpellsAFloatInAQuerysColumn`.
 
-**Cost.** Such a column prints as a decimal. A number with more than 19 digits on one side of the point is refused there, until `::FLOAT` or `::DOUBLE` follows it.
+**Cost.** Such a column prints as a decimal. A number with more than 19 digits on one side of the point becomes the float that it spells. If it spells none, or is also computed with, it is refused until `::FLOAT` or `::DOUBLE` follows it.

@@ -219,6 +219,8 @@ class ExactLiteralsTest {
                 "(SELECT count(*) FROM target, unnest([1e-1, 2]) v(x) WHERE tenth = x) + 1 = 2",
                 "EXISTS (SELECT tenth FROM target INTERSECT SELECT 1e-1)",
                 "NOT EXISTS (FROM target JOIN (SELECT 5.0000001e-1 AS half) USING (half))",
+                "EXISTS (FROM target JOIN (VALUES (1e-30), (0.1)) v(tenth) USING (tenth))",
+                "EXISTS (FROM (SELECT 1e-30 AS tiny) WHERE abs(tenth) > tiny)",
                 "tenth = greatest(1e-1, 0) AND least(tenth, 1e-1) = tenth",
                 "EXISTS (FROM (SELECT 1e0 AS x) WHERE tenth * x > 1e-1 AND typeof(x) = 'DOUBLE')",
                 "EXISTS (FROM (SELECT 1e-1::DOUBLE AS x) WHERE tenth > x)");
@@ -265,7 +267,8 @@ class ExactLiteralsTest {
     @Test
     void aChangedComparisonKeepsItsName() {
         List<String> names = new ArrayList<>();
-        try (Query query = Query.prepare(cluster.client, "SELECT half < id FROM target", At.newest())) {
+        try (Query query = Query.prepare(
+                cluster.client, "FROM (SELECT half < id FROM target) UNION ALL SELECT true", At.newest())) {
             query.read(rows -> names.add(rows.getMetaData().getColumnName(1)));
         }
 
@@ -306,7 +309,7 @@ class ExactLiteralsTest {
                         "nullif(half * 4, id + 0.00000001) IS NULL",
                         "EXISTS (FROM target JOIN (SELECT id * 0.25 + 0.00000001 AS half FROM target) USING (half))",
                         "EXISTS (SELECT half * 4 FROM target INTERSECT SELECT id + 0.00000001 FROM target)",
-                        "EXISTS (FROM target JOIN (VALUES (1e-30), (0.1)) v(tenth) USING (tenth))",
+                        "EXISTS (FROM target JOIN (VALUES (1e-30), (0.1)) v(x) ON tenth = x WHERE x * x > 0)",
                         "EXISTS (FROM query('FROM target WHERE half < 0.50000001'))",
                         "wall IN (['2026-12-01 08:00:00+02']::TIMESTAMP[])"))
                 .allSatisfy(condition ->

@@ -176,7 +176,7 @@ record BoundCast(JsonNode operand, String from, JsonNode toType, boolean isImpli
                         .toList();
     }
 
-    private static String functionOf(JsonNode expression) {
+    static String functionOf(JsonNode expression) {
         JsonNode path = expression.at("/qname/path");
         return path.path(path.size() - 1).asText();
     }

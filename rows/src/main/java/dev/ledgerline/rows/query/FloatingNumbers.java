@@ -59,7 +59,7 @@ final class FloatingNumbers {
     private final Binding original;
 
     /** @param resultTypes with floats counted as doubles */
-    private record Binding(List<BoundCast> casts, List<String> resultTypes) {}
+    private record Binding(List<BoundCast> casts, List<String> resultTypes, long floatComputations) {}
 
     /** The statement as it binds with these numbers as doubles. */
     private record Trial(List<Numeral> group, Binding binding) {}
@@ -140,12 +140,21 @@ final class FloatingNumbers {
         trial.group.stream().filter(Numeral::isDouble).forEach(numeral -> {
             BigDecimal number =
                     numeral.value().setScale(Math.max(1, numeral.value().scale()));
-            if (Math.max(number.scale(), number.precision() - number.scale()) > Numeral.MOST_DIGITS / 2) {
+            if (Math.max(number.scale(), number.precision() - number.scale()) <= Numeral.MOST_DIGITS / 2) {
+                edits.put(numeral.node(), syntax.inside(number.toPlainString()));
+            } else if (Numeral.spellsAFloat(numeral.value()) && !needsItsDouble(trial) && !isComputedWith(trial)) {
+                edits.put(numeral.node(), syntax.constant(numeral.value().toString(), "FLOAT"));
+            } else {
                 throw ExactLiterals.refusal(
-                        numeral.value().toString(), "digits", "DECIMAL", "Write ::FLOAT or ::DOUBLE after it.");
+                        numeral.value().toString(), "digits", "FLOAT", "Write ::FLOAT or ::DOUBLE after it.");
             }
-            edits.put(numeral.node(), syntax.inside(number.toPlainString()));
         });
+    }
+
+    private boolean isComputedWith(Trial trial) {
+        return bindAsFloats(trial.group)
+                .filter(floats -> floats.floatComputations > trial.binding.floatComputations)
+                .isPresent();
     }
 
     /** Quotes hold a number of any size, but only as an operand itself. */
@@ -366,6 +375,16 @@ final class FloatingNumbers {
         String sql = Introspection.unparse(engine, statement);
         return Introspection.boundPlan(engine, sql)
                 .map(plan -> new Binding(
-                        BoundCast.allIn(plan), engine.columnsOf(sql, (name, type) -> type.replace("FLOAT", "DOUBLE"))));
+                        BoundCast.allIn(plan),
+                        engine.columnsOf(sql, (name, type) -> type.replace("FLOAT", "DOUBLE")),
+                        Syntax.nodesOf(plan)
+                                .filter(FloatingNumbers::computesAFloat)
+                                .count()));
+    }
+
+    private static boolean computesAFloat(JsonNode bound) {
+        String function = BoundCast.functionOf(bound);
+        return bound.at("/return_type/id").asText().equals("FLOAT")
+                && (function.equals("/") || Numerals.isArithmetic(function));
     }
 }

@@ -52,7 +52,6 @@ final class Syntax {
     }
 
     private static final String SELECT = "SELECT ";
-    private static final String SELECTED = "/statements/0/node/select_list";
 
     private final Engine engine;
     private final Map<String, JsonNode> templates = new HashMap<>();
@@ -62,7 +61,7 @@ final class Syntax {
     }
 
     static JsonNode firstSelected(JsonNode statement) {
-        return statement.at(SELECTED).path(0);
+        return statement.at("/statements/0/node/select_list/0");
     }
 
     /** The column that a node names, without its table, or else nothing. */
@@ -98,17 +97,22 @@ final class Syntax {
 
     /** A changed copy of a statement, whose columns keep the names that they have from their expressions. */
     JsonNode edited(JsonNode statement, Edits edits) {
-        JsonNode changed = edits.applyTo(statement);
-        JsonNode before = statement.at(SELECTED);
-        for (int i = 0; i < before.size(); i++) {
-            JsonNode column = changed.at(SELECTED).path(i);
-            if (column.path("alias").asText().isEmpty()
-                    && !column.equals(before.path(i))
-                    && !column.findValuesAsText("class").contains("STAR")) {
-                named(column, spellExpression(before.path(i)));
-            }
-        }
-        return changed;
+        Edits all = new Edits().putAll(edits);
+        nodesOf(statement)
+                .flatMap(node -> node.path("select_list").valueStream())
+                .filter(column -> column.path("alias").asText().isEmpty() && !isExpanded(column))
+                .filter(column -> nodesOf(column).anyMatch(edits::has))
+                .forEach(column -> {
+                    UnaryOperator<JsonNode> own = edits.byNode.getOrDefault(column, UnaryOperator.identity());
+                    all.put(column, copy -> named(own.apply(copy), spellExpression(column)));
+                });
+        return all.applyTo(statement);
+    }
+
+    /** Whether it stands for several columns, by a star or {@code COLUMNS}. */
+    private static boolean isExpanded(JsonNode node) {
+        return node.path("class").asText().equals("STAR")
+                || (!node.has("cte_map") && node.valueStream().anyMatch(Syntax::isExpanded));
     }
 
     ObjectNode expression(String sql) {
