@@ -3,8 +3,10 @@ package dev.ledgerline.spark;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -45,11 +47,17 @@ final class Copies {
         add(place, look, State.OPEN);
     }
 
-    /** A stream's rows may be anywhere, and it has only one position. */
-    synchronized void streamed(UUID query, Look reached) {
-        Source.Stored sink = new Source.Stored("stream " + query);
-        copies.removeIf(copy -> copy.place.equals(sink));
-        add(sink, reached, State.OPEN);
+    /** A stream's rows may be anywhere besides these places, and it has one position for all that it has filled. */
+    synchronized void streamed(UUID query, Collection<Source.Stored> filled, long version) {
+        Source.Stored anywhere = new Source.Stored("stream " + query);
+        Set<Source.Stored> places = new HashSet<>(filled);
+        places.add(anywhere);
+        for (TableMemory.Held before : at(List.of(anywhere))) {
+            copies.stream().filter(copy -> copy.read == before).forEach(copy -> places.add(copy.place));
+            copies.removeIf(copy -> copy.read == before);
+        }
+        TableMemory.Held reached = new TableMemory.Held(Look.unannounced(Source.Way.DRIVER, version, null, null));
+        places.forEach(place -> add(new Copy(place, reached, State.OPEN)));
     }
 
     /** What was at {@code from} has been written to another place. */
@@ -69,11 +77,15 @@ final class Copies {
         gone.forEach(copy -> add(Source.Stored.UNKNOWN, copy.read.look(), copy.state));
     }
 
-    /** Of the reads that a job repeats, the first and the last are kept. */
     private void add(Source.Stored place, Look look, State state) {
-        Copy added = new Copy(place, new TableMemory.Held(look), state);
+        add(new Copy(place, new TableMemory.Held(look), state));
+    }
+
+    /** Of the reads that a job repeats, the first and the last are kept. */
+    private void add(Copy added) {
         if (copies.stream()
-                .noneMatch(copy -> copy.place.equals(place) && copy.read.look().equals(look))) {
+                .noneMatch(copy ->
+                        copy.place.equals(added.place) && copy.read.look().equals(added.read.look()))) {
             copies.add(added);
         }
         List<Copy> earlier = copies.stream().filter(added::repeats).toList();

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
 import org.apache.spark.rdd.CheckpointRDD;
@@ -89,6 +90,11 @@ final class Provenance extends SparkListener {
 
     /** An eager checkpoint's job is heard of before its query. */
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
+
+    private final Map<String, String> streamByExecution = new HashMap<>();
+
+    /** By a stream's id, where the code of its foreachBatch has written the running batch. */
+    private final Map<String, Set<Source.Stored>> filledByBatch = new ConcurrentHashMap<>();
 
     private Provenance() {}
 
@@ -243,6 +249,9 @@ final class Provenance extends SparkListener {
                 sources.add(input.table());
                 sources.add(Places.of(input.table()));
             }
+            if (rdd instanceof FileScanRDD files) {
+                sources.addAll(Places.readBy(files));
+            }
             if (rdd instanceof HadoopRDD || rdd instanceof NewHadoopRDD || rdd instanceof FileScanRDD) {
                 sources.add(Source.Stored.UNKNOWN);
             } else if (rdd instanceof ParallelCollectionRDD) {
@@ -280,6 +289,8 @@ final class Provenance extends SparkListener {
         String execution = properties.getProperty(SQLExecution.EXECUTION_ID_KEY());
         if (execution != null) {
             lastJobByExecution.put(execution, rdds);
+            streamByExecution.computeIfAbsent(
+                    execution, unused -> properties.getProperty(StreamExecution.QUERY_ID_KEY()));
         }
         if (execution == null || isRddJobInBatch(execution, properties, rdds)) {
             lookThrough(rdds);
@@ -348,6 +359,7 @@ final class Provenance extends SparkListener {
             }
             if (end.executionFailure().isEmpty() && end.qe() instanceof IncrementalExecution batch) {
                 noteStreamed(batch);
+                filledByBatch.remove(batch.queryId().toString());
             }
             if (end.executionFailure().isEmpty() && !(end.qe() instanceof IncrementalExecution)) {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
@@ -359,15 +371,28 @@ final class Provenance extends SparkListener {
                     }
                 }
             }
+            streamByExecution.remove(Long.toString(end.executionId()));
         }
     }
 
     private void noteCopies(SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
         Set<Source> sources = sourcesOf(end.qe(), write);
         List<Source.Stored> from = Source.Stored.among(sources);
+        List<Source.Untraced> frames = sources.stream()
+                .flatMap(source -> source instanceof Source.Untraced rows && rows.way() == Source.Way.DRIVER
+                        ? Stream.of(rows)
+                        : null)
+                .toList();
+        String stream = streamByExecution.get(Long.toString(end.executionId()));
+        if (stream != null && readsRdds(end.qe()) && !destination.place().equals(Source.Stored.UNKNOWN)) {
+            filledByBatch
+                    .computeIfAbsent(stream, unused -> ConcurrentHashMap.newKeySet())
+                    .add(destination.place());
+        }
         memories.forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
                 memory.copies().passedOn(from, destination);
+                memory.stored(frames, destination.place());
             }
         });
         for (Source source : sources) {
@@ -383,12 +408,16 @@ final class Provenance extends SparkListener {
     }
 
     private void noteStreamed(IncrementalExecution batch) {
+        Set<Source.Stored> filled =
+                new HashSet<>(filledByBatch.getOrDefault(batch.queryId().toString(), Set.of()));
         for (var scan : Trees.nodes(batch.analyzed(), StreamingDataSourceV2ScanRelation.class)) {
             if (scan.stream() instanceof TableStream stream && scan.endOffset().isDefined()) {
+                Places.sinkOf(batch).ifPresent(filled::add);
                 TableRef table = stream.readBy(scan.endOffset().get());
-                memoryOf(table)
-                        .copies()
-                        .streamed(batch.queryId(), Look.unannounced(Source.Way.DRIVER, table.version(), null, null));
+                List<Source.Stored> others = filled.stream()
+                        .filter(place -> !place.equals(Places.of(table)))
+                        .toList();
+                memoryOf(table).copies().streamed(batch.queryId(), others, table.version());
             }
         }
     }

@@ -133,6 +133,13 @@ final class TableMemory {
         copies.latestAt(List.of(place)).forEach(copy -> add(copy.look()));
     }
 
+    /** These rows have been written to a place, which so holds a copy of the reads behind them. */
+    void stored(Collection<Source.Untraced> rows, Source.Stored place) {
+        for (Held read : latestBehind(rows)) {
+            copies.made(place, Look.unannounced(Source.Way.DRIVER, read.look.version(), read.look.where(), null));
+        }
+    }
+
     /**
      * The copies that were there when the program made these rows. It can have read them without Spark. They count until it
      * collects the whole table, or repeats a read after a refusal.

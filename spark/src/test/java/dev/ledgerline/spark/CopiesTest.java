@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -91,6 +92,17 @@ class CopiesTest extends OnSpark {
                 table,
                 () -> sql("MERGE INTO " + table + " t USING " + table + "_b s ON t.id = s.id AND t.part = s.part"
                         + " WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"file sink", "table sink", "memory sink", "foreachBatch", "collected", "rdd"})
+    void anUpsertFromACopyOfAnyKindBringsNoDeletedRowBack(String kind) throws Exception {
+        String copy = copyBy(kind);
+        product.output("delete", Jobs.clientOf(table).name(), "--where", "id = 3");
+
+        assertRefused(table, () -> insertMissingFrom(copy));
+
+        insertMissingFrom(write(spark.sql("SELECT 9 id, 'z' part"), "unrelated"));
     }
 
     @Test
@@ -224,10 +236,7 @@ class CopiesTest extends OnSpark {
         product.output("delete", Jobs.clientOf(table).name(), "--where", "id = 3");
         String rows = viewOf(spark.table(copy).distinct().collectAsList());
 
-        assertRefused(
-                table,
-                () -> sql("MERGE INTO " + table + " t USING " + rows
-                        + " s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *"));
+        assertRefused(table, () -> insertMissingFrom(rows));
         assertRefused(table, () -> overwriteFrom(rows));
 
         overwriteFrom(viewOf(spark.table(write(spark.sql(all), "staged")).collectAsList()));
@@ -348,6 +357,38 @@ class CopiesTest extends OnSpark {
         assertThat(spark.table(table).where("id = 4").count())
                 .as("the other writer's row, after the refusal %s", refusal)
                 .isOne();
+    }
+
+    private String copyBy(String kind) throws Exception {
+        VoidFunction2<Dataset<Row>, Long> stage = (batch, number) -> write(batch, "staged");
+        switch (kind) {
+            case "file sink" -> streamTo("staged");
+            case "foreachBatch" -> stream().foreachBatch(stage).start().awaitTermination();
+            case "collected" -> write(spark.table(viewOf(spark.table(table).collectAsList())), "staged");
+            case "table sink" -> {
+                stream().toTable(table + "_sink").awaitTermination();
+                return table + "_sink";
+            }
+            case "memory sink" -> {
+                stream().format("memory").queryName("sunk").start().awaitTermination();
+                return "sunk";
+            }
+            default -> {
+                // As in PySpark, the query becomes an RDD unannounced.
+                Dataset<Row> copy = spark.table(copyTo("staged"));
+                JavaRDD<Row> rows = copy.queryExecution()
+                        .toRdd()
+                        .toJavaRDD()
+                        .map(row -> RowFactory.create(row.getInt(0), row.getString(1)));
+                spark.createDataFrame(rows, copy.schema()).createOrReplaceTempView("mapped");
+                return "mapped";
+            }
+        }
+        return "parquet.`" + folder.resolve("staged") + "`";
+    }
+
+    private void insertMissingFrom(String source) {
+        sql("MERGE INTO " + table + " t USING " + source + " s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *");
     }
 
     private static String viewOf(List<Row> rows) {
