@@ -30,6 +30,7 @@ public final class KeySearch {
     private final long firstSlot;
     private final Set<RunId> asked = new HashSet<>();
     private @Nullable Receipt saved;
+    private @Nullable Receipt lasted;
     private boolean mayBeLost;
 
     public KeySearch(Storage storage, String key) {
@@ -91,6 +92,20 @@ public final class KeySearch {
         if (recent != null) {
             return recent;
         }
+        searchRuns(layout);
+        return saved;
+    }
+
+    /** Its use among the lasting keys, even if the key has been used again since. */
+    @Nullable
+    Receipt findLastingIn(Layout layout) {
+        if (lasting != null) {
+            searchRuns(layout);
+        }
+        return lasted;
+    }
+
+    private void searchRuns(Layout layout) {
         for (DatedRun keys : layout.keys()) {
             boolean isTooOld = LastingKeys.include(keys) && keys.newestSlot() < firstSlot;
             KeyBatch sought = LastingKeys.include(keys) ? lasting : batch;
@@ -100,13 +115,17 @@ public final class KeySearch {
                     Receipt found = KeyRows.read(keys, run, row);
                     if (found.key().equals(LastingKeys.LOST)) {
                         mayBeLost = true;
-                    } else if (saved == null || found.version() > saved.version()) {
+                        return;
+                    }
+                    if (LastingKeys.include(keys)) {
+                        lasted = found;
+                    }
+                    if (saved == null || found.version() > saved.version()) {
                         saved = found;
                     }
                 });
                 asked.add(keys.id());
             }
         }
-        return saved;
     }
 }

@@ -11,8 +11,10 @@ import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a write that makes a version is told, whichever route it came by. In this order: the answer that its key
@@ -48,12 +50,21 @@ public final class WriteOutcome {
     public static Optional<CommitResult> ofLandedCopy(TableLog table, CommitRequest request, TableState state) {
         table.requireSame(state, request.tableId());
         WriteOutcome outcome = new WriteOutcome(table, request);
-        return Optional.ofNullable(outcome.key.findIn(state.layout())).map(outcome::answerFrom);
+        return Optional.ofNullable(outcome.earlierIn(state)).map(outcome::answerFrom);
     }
 
     /** Whether the answer needs no look at the actions. */
     boolean isDecidedIn(TableState state) {
-        return !request.isFor(state) || key.findIn(state.layout()) != null || refusal.findIn(state) != null;
+        return !request.isFor(state) || earlierIn(state) != null || refusal.findIn(state) != null;
+    }
+
+    /** Another write may have taken the key after this one's had become a lasting key. */
+    private @Nullable Receipt earlierIn(TableState state) {
+        Receipt newest = key.findIn(state.layout());
+        Sent sent = request.sent();
+        return newest == null || sent == null || sent.hasTextOf(newest.outcome().sent())
+                ? newest
+                : Objects.requireNonNullElse(key.findLastingIn(state.layout()), newest);
     }
 
     /** For a state in which it is not decided. */
@@ -69,7 +80,7 @@ public final class WriteOutcome {
     List<Entry> decide(TableState draft, LongFunction<List<Entry>> anew) {
         refusal.forget();
         table.requireSame(draft, request.tableId());
-        Receipt earlier = key.findIn(draft.layout());
+        Receipt earlier = earlierIn(draft);
         if (earlier != null) {
             result = answerFrom(earlier);
             return List.of();

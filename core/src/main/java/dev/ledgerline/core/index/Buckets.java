@@ -1,6 +1,6 @@
 package dev.ledgerline.core.index;
 
-import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.interval.BranchFree;
 import dev.ledgerline.core.interval.FacetStreams;
@@ -40,12 +40,19 @@ final class Buckets implements AutoCloseable {
     private final int[] highRanks = new int[Ranks.STRIP];
     private final long[] positions = new long[Ranks.STRIP];
     private final int[] chosen = new int[Ranks.STRIP];
+    private final int seed;
     private final Spill spill;
     private final Upload upload;
     private long spilledBytes;
 
     /** @param buffers is free again after {@link #finish} */
-    Buckets(FacetStreams column, int partitionColumns, Intervals sample, int count, byte[] buffers, LocalDisk disk) {
+    Buckets(
+            FacetStreams column,
+            int partitionColumns,
+            Intervals sample,
+            int count,
+            byte[] buffers,
+            Resources resources) {
         this.column = column;
         this.partitionColumns = partitionColumns;
         if (sample.size() == 0) {
@@ -58,7 +65,8 @@ final class Buckets implements AutoCloseable {
         for (int i = 0; i <= limits.length; i++) {
             buckets.add(new Bucket(i * bufferBytes));
         }
-        this.spill = disk.newSpill();
+        this.seed = (int) resources.platform().randomLong();
+        this.spill = resources.disk().newSpill();
         this.upload = spill.upload(SPILLED);
     }
 
@@ -106,11 +114,11 @@ final class Buckets implements AutoCloseable {
         spill.close();
     }
 
-    /** Of a chunk's records and the place that follows them. */
-    private static int checksum(byte[] bytes, int start, int recordBytes) {
+    /** Of a chunk's records and the place that follows them. Those of another spill fail it. */
+    private int checksum(byte[] bytes, int start, int recordBytes) {
         CRC32C sum = new CRC32C();
         sum.update(bytes, start, recordBytes + PLACE_BYTES);
-        return (int) sum.getValue();
+        return (int) sum.getValue() ^ seed;
     }
 
     private final class Bucket implements RecordSource {

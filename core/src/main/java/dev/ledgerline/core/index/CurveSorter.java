@@ -1,6 +1,6 @@
 package dev.ledgerline.core.index;
 
-import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.run.ByteSink;
 import java.util.Arrays;
@@ -20,7 +20,7 @@ final class CurveSorter {
     private static final int LEAST_BUCKET_BUFFER_BYTES = 8 << 10;
 
     private final FacetStreams column;
-    private final LocalDisk disk;
+    private final Resources resources;
     private final TreeWriter tree;
     private final Runnable betweenSlices;
     private final int batchBytes;
@@ -32,11 +32,11 @@ final class CurveSorter {
             FacetStreams column,
             int partitionColumns,
             long memoryBytes,
-            LocalDisk disk,
+            Resources resources,
             TreeWriter tree,
             Runnable betweenSlices) {
         this.column = column;
-        this.disk = disk;
+        this.resources = resources;
         this.tree = tree;
         this.betweenSlices = betweenSlices;
         // The other half is for a second copy of the intervals, and for the order.
@@ -102,7 +102,7 @@ final class CurveSorter {
 
     private void sortInBuckets(RecordSource source, int count, int roundsLeft) {
         try (Buckets buckets =
-                new Buckets(column, chunk.partitionColumns, source.sample(), count, batch.bytes.bytes, disk)) {
+                new Buckets(column, chunk.partitionColumns, source.sample(), count, batch.bytes.bytes, resources)) {
             long records = 0;
             do {
                 buckets.deal(chunk);

@@ -79,7 +79,7 @@ public final class IndexBuilder {
                             column,
                             source.unbounded().partitionColumns,
                             bytes - fixedBytes(run.rows()),
-                            resources.disk(),
+                            resources,
                             tree,
                             betweenSlices)
                     .sort(source);

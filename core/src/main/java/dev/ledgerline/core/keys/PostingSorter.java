@@ -50,7 +50,7 @@ public final class PostingSorter implements AutoCloseable {
     public PostingSorter(Resources resources, Use use) {
         this.resources = resources;
         this.use = use;
-        this.scratch = new Scratch(resources.disk());
+        this.scratch = new Scratch(resources);
     }
 
     /** Takes some or all of a row's keys, as hashes of {@link KeyHash#BYTES} each, in any order. There may be none. */

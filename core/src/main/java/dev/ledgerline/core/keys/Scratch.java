@@ -1,6 +1,6 @@
 package dev.ledgerline.core.keys;
 
-import dev.ledgerline.core.disk.LocalDisk;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -9,21 +9,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Indexes of one column on the local disk, for one sort or merge. Closing it deletes them. Not thread-safe. */
 final class Scratch implements AutoCloseable {
-    private final LocalDisk disk;
+    private final Resources resources;
     private final IdentityHashMap<KeyIndex, List<String>> objectNames = new IdentityHashMap<>();
     private @Nullable Spill spill;
     private int written;
 
-    Scratch(LocalDisk disk) {
-        this.disk = disk;
+    Scratch(Resources resources) {
+        this.resources = resources;
     }
 
     KeyIndex write(int column, Consumer<KeyOutput> content) {
         if (spill == null) {
-            spill = disk.newSpill();
+            spill = resources.disk().newSpill();
         }
         int number = written++;
-        KeyObjects objects = new KeyObjects(spill, suffix -> number + "." + suffix, number);
+        KeyObjects objects = new KeyObjects(
+                spill, suffix -> number + "." + suffix, resources.platform().randomLong());
         try (KeyOutput out = new KeyOutput(objects, 0)) {
             content.accept(out);
             KeyIndex index =

@@ -94,7 +94,7 @@ final class Entries {
 
     static Entry.MergeOpened merge(Stored.MergeOpened old) {
         return new Entry.MergeOpened(
-                old.id(), old.readVersion(), old.tasks(), old.forWorkers(), old.timeMillis(), null);
+                old.id(), old.readVersion(), old.tasks(), old.forWorkers(), old.timeMillis(), null, 0);
     }
 
     static Map<String, Entry.Epoch> epochs(Map<String, Long> old) {

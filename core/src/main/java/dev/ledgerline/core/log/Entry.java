@@ -290,6 +290,7 @@ public sealed interface Entry {
      *
      * @param timeMillis from which its key is kept; absent in format 1, which kept none
      * @param key the hash of the client's key alone; absent before format 4
+     * @param lag by how many slots its key sets, and so its id, are older than its plan; 0 before format 4
      */
     @Tag("open")
     record MergeOpened(
@@ -298,11 +299,22 @@ public sealed interface Entry {
             @Tag("n") int tasks,
             @Tag("w") boolean forWorkers,
             @Tag("t") @Nullable Long timeMillis,
-            @Tag("k") @Nullable String key)
+            @Tag("k") @Nullable String key,
+            @Tag("l") long lag)
             implements Entry {
-        /** The hash of the opening's idempotency key and request, from which the id was made. */
-        public static String keyOf(RunId id) {
-            return HexFormat.of().toHexDigits(id.high()) + HexFormat.of().toHexDigits(id.low());
+        /** The hash of the idempotency key and request from which {@code attempt} was made. */
+        public static String keyOf(RunId attempt) {
+            return HexFormat.of().toHexDigits(attempt.high()) + HexFormat.of().toHexDigits(attempt.low());
+        }
+
+        /** Merges that were planned at different slots never share an id, and so neither a plan nor results. */
+        public static RunId idOf(RunId attempt, long bornSlot, long lag) {
+            return new RunId(bornSlot, attempt.high() + lag, attempt.low());
+        }
+
+        /** The attempt from which its id was made. */
+        public RunId attempt() {
+            return new RunId(id.bornSlot() + lag, id.high() - lag, id.low());
         }
     }
 

@@ -26,6 +26,9 @@ public final class KeyRows {
     private static final int OPENED = 2;
     private static final int REFUSED = 3;
 
+    /** An opening has no paths, so its lag takes their place. */
+    private static final StreamId LAGS = StreamId.SENT_PATHS;
+
     private KeyRows() {}
 
     public static void add(Receipt receipt, RowBatch rows) {
@@ -35,7 +38,8 @@ public final class KeyRows {
         } else if (outcome instanceof Outcome.Skipped skipped) {
             add(receipt, SKIPPED, skipped.digest(), rows);
         } else if (outcome instanceof Outcome.Opened opened) {
-            add(receipt, OPENED, opened.bornSlot(), rows);
+            int row = add(receipt, OPENED, opened.bornSlot(), rows);
+            set(rows, LAGS, row, opened.lag() == 0 ? null : opened.lag());
         } else if (outcome instanceof Outcome.Refused refused) {
             int row = add(receipt, REFUSED, refused.cause().code().status(), rows);
             set(rows, StreamId.UNDATED, row, refused.isUndated() ? 1L : null);
@@ -86,7 +90,7 @@ public final class KeyRows {
         return switch ((int) kind.get(0)) {
             case COMMITTED -> new Outcome.Committed(number, sent(run, row));
             case SKIPPED -> new Outcome.Skipped(number, sent(run, row));
-            case OPENED -> new Outcome.Opened(number);
+            case OPENED -> new Outcome.Opened(number, Objects.requireNonNullElse(number(run, row, LAGS), 0L));
             case REFUSED -> {
                 BytesVector reason = value(run, row, StreamId.REASONS, new BytesVector());
                 yield new Outcome.Refused(

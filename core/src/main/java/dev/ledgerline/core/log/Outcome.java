@@ -24,9 +24,9 @@ public sealed interface Outcome {
     record Skipped(
             @Tag("d") long digest, @Tag("s") @Nullable Sent sent) implements Outcome {}
 
-    /** It opened the merge whose id has this slot. */
+    /** It opened the merge whose id has this slot and {@linkplain Entry.MergeOpened#lag lag}. */
     @Tag("o")
-    record Opened(@Tag("s") long bornSlot) implements Outcome {}
+    record Opened(@Tag("s") long bornSlot, @Tag("l") long lag) implements Outcome {}
 
     /** The reason is what its sender was told, which format 2 did not keep. */
     @Tag("r")

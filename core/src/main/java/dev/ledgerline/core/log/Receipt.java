@@ -2,6 +2,7 @@ package dev.ledgerline.core.log;
 
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.run.RunId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,12 @@ public record Receipt(
                 : (Outcome.Refused) outcome;
     }
 
-    /** For the key of an opening: the slot in the merge's id. */
-    public long mergeSlot() {
-        return outcome instanceof Outcome.Unstated old ? old.number() : ((Outcome.Opened) outcome).bornSlot();
+    /** For the key of an opening: the merge that {@code attempt} repeats. */
+    public RunId mergeOf(RunId attempt) {
+        Outcome.Opened opened = outcome instanceof Outcome.Unstated old
+                ? new Outcome.Opened(old.number(), 0)
+                : (Outcome.Opened) outcome;
+        return Entry.MergeOpened.idOf(attempt, opened.bornSlot(), opened.lag());
     }
 
     /** The heap that a reason takes. */

@@ -21,6 +21,7 @@ final class SlotObjects {
     private final Terms terms;
     private final Strays strays;
     private final Silence silence;
+    private final LargeSlots large;
 
     private record CacheKey(SlotObjects log, SlotName name) {}
 
@@ -31,6 +32,7 @@ final class SlotObjects {
         this.terms = terms;
         this.strays = strays;
         this.silence = silence;
+        this.large = new LargeSlots(resources);
     }
 
     @Nullable
@@ -51,7 +53,11 @@ final class SlotObjects {
     @Nullable
     Slot read(SlotName name, boolean keep) {
         Slot cached = cached(name);
-        return cached == null ? fetch(name, keep) : cached;
+        if (cached != null) {
+            return cached;
+        }
+        return large.read(name, () -> store.size(name.objectName()), () -> Optional.ofNullable(fetch(name, keep)))
+                .orElse(null);
     }
 
     @Nullable
@@ -73,7 +79,8 @@ final class SlotObjects {
     }
 
     Slot decode(SlotName name, byte[] bytes) {
-        Slot slot = requireFit(name, Envelope.SLOT.open(name.objectName(), bytes, Slot.class));
+        Slot slot = requireFit(
+                name, large.decode(name, bytes, () -> Envelope.SLOT.open(name.objectName(), bytes, Slot.class)));
         return strays.include(bytes) ? slot.asStray() : slot;
     }
 

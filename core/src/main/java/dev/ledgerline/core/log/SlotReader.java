@@ -115,9 +115,12 @@ public final class SlotReader implements AutoCloseable {
         SlotName name = terms.nameOf(number);
         Fetched some = fetched.remove(number);
         if (some != null) {
-            some.memory.run();
-            if (some.name.equals(name)) {
-                return use == Use.KEEP ? objects.open(name, some.bytes) : objects.decode(name, some.bytes);
+            try {
+                if (some.name.equals(name)) {
+                    return use == Use.KEEP ? objects.open(name, some.bytes) : objects.decode(name, some.bytes);
+                }
+            } finally {
+                some.memory.run();
             }
         }
         Slot cached = objects.cached(name);

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets threads that want the same immutable value at the same time share one load, and its failure. Thread-safe. */
-final class SharedLoads {
+public final class SharedLoads {
     /** Its loader holds the lock until it has set the outcome. */
     private static final class Load {
         final Lock running;
@@ -30,12 +30,12 @@ final class SharedLoads {
     private final Platform platform;
     private final Map<Object, Load> loads = new ConcurrentHashMap<>();
 
-    SharedLoads(Platform platform) {
+    public SharedLoads(Platform platform) {
         this.platform = platform;
     }
 
     @SuppressWarnings("unchecked")
-    <T> T get(Object key, Supplier<T> loader) {
+    public <T> T get(Object key, Supplier<T> loader) {
         while (true) {
             Load load = runOrJoin(key, loader);
             long startNanos = Trace.nowNanos();

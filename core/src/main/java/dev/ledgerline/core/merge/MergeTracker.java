@@ -117,7 +117,13 @@ public final class MergeTracker {
             // Dated as commits are, so that no slow clock shortens the life of its key.
             long timeMillis = Math.max(arrivedMillis, draft.timeMillis());
             return List.of(new Entry.MergeOpened(
-                    merge.id(), merge.readVersion(), merge.tasks(), merge.forWorkers(), timeMillis, merge.key()));
+                    merge.id(),
+                    merge.readVersion(),
+                    merge.tasks(),
+                    merge.forWorkers(),
+                    timeMillis,
+                    merge.key(),
+                    merge.lag()));
         }));
         return Objects.requireNonNull(opened.get());
     }

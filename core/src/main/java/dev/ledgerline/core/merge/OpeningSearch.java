@@ -53,6 +53,6 @@ public final class OpeningSearch {
             }
         }
         Receipt receipt = key.findIn(state.layout());
-        return receipt == null ? null : new RunId(receipt.mergeSlot(), attempt.high(), attempt.low());
+        return receipt == null ? null : receipt.mergeOf(attempt);
     }
 }

@@ -86,7 +86,12 @@ final class PartBounds implements AutoCloseable {
         if (spill == null) {
             spill = resources.disk().newSpill();
         }
-        spilled.add(new Spilled(spill, "bounds-" + spilled.size(), List.copyOf(heldParts), held));
+        spilled.add(new Spilled(
+                (int) resources.platform().randomLong(),
+                spill,
+                "bounds-" + spilled.size(),
+                List.copyOf(heldParts),
+                held));
         held.replaceAll((code, bounds) -> empty(code, 0));
         heldParts.clear();
     }
@@ -107,9 +112,13 @@ final class PartBounds implements AutoCloseable {
         private final String name;
         private final List<Integer> parts;
         private final BitSet codes = new BitSet();
+        /** So that intact bytes of another spill fail their checksums. */
+        private final int seed;
+
         private long offset;
 
-        Spilled(Spill spill, String name, List<Integer> parts, SortedMap<Integer, Bounds> streams) {
+        Spilled(int seed, Spill spill, String name, List<Integer> parts, SortedMap<Integer, Bounds> streams) {
+            this.seed = seed;
             this.spill = spill;
             this.name = name;
             this.parts = parts;
@@ -123,7 +132,7 @@ final class PartBounds implements AutoCloseable {
                     bounds.writeTo(parts.size(), encoder, body);
                     out.write(ByteBuffer.allocate(HEADER_BYTES + body.size)
                             .putInt(body.size)
-                            .putInt(Layout.checksum(body.bytes, 0, body.size) ^ code)
+                            .putInt(Layout.checksum(body.bytes, 0, body.size) ^ code ^ seed)
                             .put(body.bytes, 0, body.size)
                             .flip());
                 });
@@ -142,7 +151,7 @@ final class PartBounds implements AutoCloseable {
             spill.requireIntact(length >= 0 && length <= Layout.MAX_SECTION_BYTES);
             byte[] body = new byte[length + ByteSource.SLACK_BYTES];
             spill.read(name, offset + HEADER_BYTES, body, 0, length);
-            spill.requireIntact(header.getInt() == (Layout.checksum(body, 0, length) ^ code));
+            spill.requireIntact(header.getInt() == (Layout.checksum(body, 0, length) ^ code ^ seed));
             offset += HEADER_BYTES + length;
             ByteSource in = new ByteSource();
             in.wrap(body, 0, length);

@@ -285,11 +285,11 @@ public final class Transitions {
         if (merge.timeMillis() == null) {
             return opened;
         }
-        Outcome outcome = new Outcome.Opened(merge.id().bornSlot());
+        Outcome outcome = new Outcome.Opened(merge.id().bornSlot(), merge.lag());
         if (merge.key() != null) {
             opened = remember(opened, merge.key(), outcome, merge.timeMillis());
         }
-        return remember(opened, Entry.MergeOpened.keyOf(merge.id()), outcome, merge.timeMillis());
+        return remember(opened, Entry.MergeOpened.keyOf(merge.attempt()), outcome, merge.timeMillis());
     }
 
     private TableState rewriteFiles(TableState state, Entry.FilesRewritten entry) {

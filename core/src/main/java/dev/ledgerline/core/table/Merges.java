@@ -111,11 +111,12 @@ public final class Merges {
     private MergeInfo openAt(
             TableState state, MergeRequest request, String key, @Nullable String keyAlone, RunId attempt) {
         Planned planned = plan(state, request);
-        RunId id = new RunId(planned.oldestSlot(), attempt.high(), attempt.low());
+        long lag = state.slot() - planned.oldestSlot();
+        RunId id = Entry.MergeOpened.idOf(attempt, planned.oldestSlot(), lag);
         MergePlan plan = new MergeObjects(storage, id).writePlan(planned.plan());
         int tasks = plan.tasks().size();
         Entry.MergeOpened entry =
-                new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null, keyAlone);
+                new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null, keyAlone, lag);
         RunId opened = Objects.requireNonNull(
                 router.begin(new Request.OpenMerge(state.id(), entry), RequestAge.checkFor(table, key), table.pin())
                         .finish()

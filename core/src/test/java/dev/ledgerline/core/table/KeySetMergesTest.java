@@ -13,6 +13,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.merge.MergeTracker;
 import dev.ledgerline.core.table.Cluster.Node;
 import java.time.Duration;
@@ -70,6 +71,32 @@ class KeySetMergesTest {
 
     private void assertConflicts(MergeInfo merge) {
         assertRefused(ErrorCode.CONFLICT, () -> table().merges().commit(merge.id()));
+    }
+
+    @Test
+    void anOpeningWhoseKeyHasExpiredInheritsNothingFromTheMergeThatEnded() {
+        Node node = cluster.start();
+        Merges merges = node.table().merges();
+        MergeRequest request = by(1050);
+        String ended = merges.open(request, "key").id();
+        merges.putResult(ended, 0, KeyedFiles.build(merges.newResult(ended), withKeys("given-up", 1050)));
+        merges.abandon(ended);
+        commit(node.table(), withKeys("d", 1), CommitOptions.NONE);
+        node.table().checkpoint(false);
+        cluster.clock.advance(Cluster.DEFINITION.keyRetention().multipliedBy(2));
+        node.ledger.compactDue(Compactor.Size.SMALL);
+
+        String next = merges.open(request, "key").id();
+
+        assertThat(next).isNotEqualTo(ended);
+        assertThat(merges.get(next).missingTasks()).containsExactly(0);
+        assertRefused(ErrorCode.NOT_FOUND, () -> merges.get(ended));
+
+        merges.putResult(next, 0, KeyedFiles.build(merges.newResult(next), withKeys("wanted", 1050)));
+        merges.commit(next);
+        assertThat(merges.open(request, "key").id()).isEqualTo(next);
+        node.table().checkpoint(false);
+        assertThat(table().merges().open(request, "key").id()).isEqualTo(next);
     }
 
     @Test

@@ -25,8 +25,10 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.LastingKeys;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -324,7 +326,7 @@ class OneOutcomeTest {
         sequencer.commit(Edit.remove("file-1"));
         String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, KEYED));
-        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("no result yet");
+        assertRefused(ErrorCode.UNFINISHED, () -> merges.commit(merge)).hasMessageContaining("no result yet");
         follower.handIn(merge, 0, Edit.remove("file-1"));
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("not live");
         sequencer.table().restore(2, CommitOptions.NONE);
@@ -345,12 +347,12 @@ class OneOutcomeTest {
             calls.add(delivery);
             if (repeatedElsewhere) {
                 assertRefused(
-                        ErrorCode.CONFLICT, () -> sequencer.table().merges().commit(merge));
+                        ErrorCode.UNFINISHED, () -> sequencer.table().merges().commit(merge));
                 sequencer.handIn(merge, 0, Edit.add("merged", 1));
             }
             return delivery.arrive();
         };
-        assertRefused(ErrorCode.CONFLICT, () -> follower.table().merges().commit(merge));
+        assertRefused(ErrorCode.UNFINISHED, () -> follower.table().merges().commit(merge));
         follower.link = Cluster.Delivery::arrive;
         sequencer.handIn(merge, 0, Edit.add("merged", 1));
 
@@ -361,19 +363,47 @@ class OneOutcomeTest {
     }
 
     @Test
-    @KnownBug(value = "early-merge-commit-landed-later", failsWith = "the version after the copy of a refused commit")
-    void norDoesACopyThatReachesItsCoordinatorAfterTheLastResult() {
+    void aCommitOfAMergeIsToldConflictOnlyIfNoLateCopyCanLand() {
         String merge = sequencer.table().merges().open(MERGE).id();
-        ThrowingCallable request = () -> follower.table().merges().commit(merge);
-        assertRefused(ErrorCode.CONFLICT, request);
+        ThrowingCallable keyed = () -> follower.table().merges().commit(merge, KEYED);
+        assertRefused(ErrorCode.CONFLICT, keyed);
+        assertRefused(ErrorCode.UNFINISHED, () -> follower.table().merges().commit(merge))
+                .hasMessageContaining("abandon it before");
         sequencer.handIn(merge, 0, Edit.add("merged", 1));
 
-        Throwable refusal = catchThrowable(request);
+        assertRefused(ErrorCode.CONFLICT, keyed).hasMessageContaining("no result yet");
+        assertThat(sequencer.version()).isEqualTo(2);
+        assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
+    }
 
-        assertThat(sequencer.version())
-                .as("the version after the copy of a refused commit")
-                .isEqualTo(2);
-        assertThat(refusal).hasMessageContaining("no result yet");
+    @Test
+    void aLastingKeyAnswersThoughAnotherWriteHasTakenTheKey() {
+        addUndated("a");
+        outliveKeys();
+        addUndated("b");
+
+        assertThat(addUndated("a")).isEqualTo(3);
+        sequencer.table().checkpoint(false);
+        assertThat(addUndated("a")).isEqualTo(3);
+        assertThat(addUndated("b")).isEqualTo(4);
+        assertRefused(ErrorCode.BAD_REQUEST, () -> addUndated("c"));
+    }
+
+    private long addUndated(String path) {
+        return TableFixture.commit(follower.table().forUndatedRequest(), Edit.add(path, 1), true, KEYED);
+    }
+
+    @Test
+    void readersOfALargeSlotShareOneCopyThoughTheCacheHasNone() {
+        commitEpochsOfManyApps();
+        long number = States.newestOf(sequencer.table()).slot();
+        TableLog table = sequencer.table().log();
+        table.storage().resources().cache().clear();
+        Slot held = table.log().require(number);
+        table.storage().resources().cache().clear();
+
+        assertThat(held.commits().get(0).restoredEpochs()).hasSize(10_000);
+        assertThat(table.log().require(number)).withFailMessage("a second copy").isSameAs(held);
     }
 
     @Test
@@ -433,27 +463,7 @@ class OneOutcomeTest {
     @Test
     @KnownBug(value = "apps-never-give-way", failsWith = "the first batch of one more app")
     void aNewAppCanCommitHoweverManyHaveEnded() {
-        Map<String, Entry.Epoch> ended = IntStream.range(0, 10_000)
-                .mapToObj(i -> new Entry.Epoch("app-" + i, 1, null))
-                .collect(Collectors.toMap(Entry.Epoch::app, epoch -> epoch));
-        sequencer
-                .table()
-                .log()
-                .sequencer()
-                .submit(draft -> List.of(new Entry.Commit(
-                        3,
-                        draft.timeMillis(),
-                        "append",
-                        null,
-                        null,
-                        Change.EMPTY,
-                        List.of(),
-                        "0".repeat(32),
-                        false,
-                        null,
-                        null,
-                        null,
-                        ended)));
+        commitEpochsOfManyApps();
         cluster.clock.advance(Duration.ofDays(365));
 
         assertThat(catchThrowable(() -> sequencer.send(Edit.add("a", 1), CommitOptions.NONE.withEpoch("new", 1))))
@@ -851,6 +861,30 @@ class OneOutcomeTest {
         sequencer.send(Edit.add("a", 1), KEYED);
         sequencer.send(Edit.remove("a"), CommitOptions.NONE);
         outliveKeys();
+    }
+
+    private void commitEpochsOfManyApps() {
+        Map<String, Entry.Epoch> ended = IntStream.range(0, 10_000)
+                .mapToObj(i -> new Entry.Epoch("app-" + i, 1, null))
+                .collect(Collectors.toMap(Entry.Epoch::app, epoch -> epoch));
+        sequencer
+                .table()
+                .log()
+                .sequencer()
+                .submit(draft -> List.of(new Entry.Commit(
+                        3,
+                        draft.timeMillis(),
+                        "append",
+                        null,
+                        null,
+                        Change.EMPTY,
+                        List.of(),
+                        "0".repeat(32),
+                        false,
+                        null,
+                        null,
+                        null,
+                        ended)));
     }
 
     private void outliveKeys() {
