@@ -18,6 +18,7 @@ import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -32,6 +33,8 @@ import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -310,12 +313,27 @@ public final class Committer {
                             : new Entry.Effect(
                                     revived, joined.marked(), joined.restated(), emptyFiles.countIn(draft.files())),
                     request.sent(),
-                    request.handedIn());
+                    handedIn(joined.change()));
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
                             .flatMap(List::stream)
                             .toList();
+        }
+
+        /** The ids of a handle's runs that {@code committed} does not show, since they were inline or have been amended. */
+        private @Nullable List<RunId> handedIn(Change committed) {
+            if (request.isFromLines() || request.merge() != null) {
+                return request.handedIn();
+            }
+            Set<RunId> kept = committed.adds().stream().map(RunRef::id).collect(Collectors.toSet());
+            List<RunId> ids = Stream.concat(
+                            Stream.ofNullable(request.handedIn()).flatMap(List::stream),
+                            change.adds().stream()
+                                    .filter(run -> !run.isInline() && !kept.contains(run.id()))
+                                    .map(RunRef::id))
+                    .toList();
+            return ids.isEmpty() ? null : ids;
         }
 
         /** Under another token, a used epoch may be that of a second writer, whose batches are others. */

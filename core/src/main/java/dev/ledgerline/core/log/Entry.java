@@ -105,7 +105,7 @@ public sealed interface Entry {
      * @param kind null before format 4
      * @param effect null before format 4, or if damage hid it
      * @param sent null before format 4, or without a client's key
-     * @param handedIn the ids that its inline runs had in a client's handle
+     * @param handedIn the ids that its inline or amended runs had in a client's handle
      */
     @Tag("commit")
     record Commit(

@@ -128,6 +128,22 @@ class CommitEffectTest {
     }
 
     @Test
+    void aHandleWhoseVectorsWereJoinedIsUsedUp() {
+        commit(PLAIN, add("a"));
+        commit(byRow(1), add("a", 1));
+        byte[] handle;
+        try (ChangeBuilder builder = node.table().newChange()) {
+            builder.readJsonLines(new ByteArrayInputStream(lines(add("a", 2))));
+            handle = TableFixture.stored(node.table().log().storage(), builder.finish())
+                    .toBytes();
+        }
+        node.table().commitHandle(handle, byRow(1));
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> node.table().commitHandle(handle, byRow(1)))
+                .hasMessageContaining("used before");
+    }
+
+    @Test
     void joinedVectorsKeepTheFilesKeys() {
         commit(PLAIN, add("a"), add("b"));
         commit(byRow(1), add("b", 1));
