@@ -12,8 +12,15 @@ With `readSideCharPadding=false`, Spark's `SELECT` and `DELETE` matched differen
 **Fix.** The connector refuses a new `CHAR(n)` column, at any depth. In a table that has one, it pads in every scan, and no test of it rules out a file or a row group, so Spark finds both spellings.
 It stores a top-level column's values without the padding, so that `code = 'ab'` finds them in every engine.
 
-**What stays.** Values that an earlier release stored with their padding are plain strings to other engines, until Spark runs `UPDATE t SET code = code`. No reader-side fix can cover them: Iceberg's and Delta's readers open the files themselves.
-Having Spark take the column for a plain string was worked out and dropped. All engines would agree, but Spark's own jobs would silently stop matching their old rows, and their merges would double keys.
+**Why no fix can exist for the rest.** An earlier release stored `'ab  '`. On that release Spark finds it by `code = 'ab'`, and every other engine shows `'ab  '` and finds it only so. To make them agree, one of three things must change.
+
+| Change | Why not |
+| --- | --- |
+| The other engines' comparison | Iceberg's and Delta's readers open the files and compare for themselves, and Iceberg and Arrow have no padded type. Mending only `query`, Python and Trino would set them against those |
+| Spark's comparison | Its jobs would silently stop matching their own old rows, and their merges would double keys |
+| The stored value | Retained versions and backups must keep their files. In the newest version, a program that looks for `'ab  '`, which is right today, would silently miss the row |
+
+So only the table's owner can decide on the last, with `UPDATE t SET code = code` in Spark.
 Only Spark shows the padding, as to `length` and `LIKE`.
 
 **Test.** In `ExactValuesTest`: `noNewColumnIsAChar`, `aCharColumnOfAnEarlierTableIsComparedAsItIsRead`, `enginesAndStatementsMatchTheSameRowsOfACharColumn`, and the expected failure `alsoWhereAnEarlierReleaseHasStoredThePadding`.

@@ -1,6 +1,6 @@
 # Trino misses a REAL's infinity in a list of doubles
 
-Open.
+Open, and no connector for Trino 483 can mend it.
 
 **Found by** the model test, `verification/model`.
 
@@ -8,6 +8,11 @@ Open.
 
 **Cause.** Before it offers a connector the filter, Trino 483 turns the doubles into `REAL`s by a cast that stops at the greatest finite one. So it takes infinity for a value that no `REAL` has, and drops it.
 
-**Why it stays.** The connector is offered `x = 1`, exactly as for a filter that says so. Only refusing every filter on a `float` would keep Trino's own test, at the price of all pruning by such columns. Widening the column to `double` ends it.
+**Why no fix can exist.** For `x IN (infinity(), -infinity())` no value is left, and Trino's `PushPredicateIntoTableScan` replaces the scan by an empty `Values` before it calls `applyFilter`.
+The connector has then been asked only for the table and its columns, as for any query. So all that it can change is the column's type, and as a `DOUBLE` the column would miss its rows for `x = 0.1`, which is right today.
 
-**Test.** `ZerosAndNaNIT.aListOfDoublesFindsAnInfinity` is expected to fail.
+With a finite value in the list, the connector is offered `x = 1`, exactly as for a filter that says so. Declining that keeps Trino's own test, but declines the whole filter, so any query with an equality on a `float` would read the whole table.
+
+Widening the column to `double` ends it.
+
+**Test.** `ZerosAndNaNIT.aListOfDoublesFindsAnInfinity` is expected to fail. `trinoErrsWithoutAskingTheConnector` shows the plan without a scan.

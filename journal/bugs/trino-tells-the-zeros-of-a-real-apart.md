@@ -12,9 +12,17 @@ Of 28 filters and joins on each type, none was wrong for NaN, or on a `double`.
 **Fix.** The scan now applies a `REAL` column's domain itself, and Trino drops its own test. In the rest of a filter, such as `NOT IN` or a list under an `OR`, `RealLists` turns a zero into a range.
 Trino would put a plain equality back into the list.
 
-**What stays.** Trino does not show a connector a join's own comparison, nor a list inside `CASE` or outside a filter. Serving 0.0 for -0.0 would change a value, and `IN (-0.0, 7)` would then miss both zeros.
-Serving the column as a `DOUBLE` would make `x = 0.1` miss its rows. Widening the column to `double` ends it.
+**Why no fix can exist for the rest.** With no table at all, Trino gives `true, false` for `x = 0, x IN (0, 7)` where `x` is -0.0. It does not show a connector a list that stands above a window or an aggregation, so the connector
+serves such a query the same pages as `SELECT x`. It has three choices.
 
-**Test.** `ZerosAndNaNIT`, with the expected failure `soDoesOneThatTrinoKeepsToItself`.
+| It serves | What is then wrong |
+| --- | --- |
+| -0.0 as a `REAL` | the list, as today |
+| 0.0 for -0.0 | `SELECT x` and `1 / x`; and `IN (REAL '-0.0', 7)` misses both zeros |
+| a `DOUBLE` | the column's type, and `x = 0.1` misses its rows |
+
+Refusing every file with a zero would end nearly all reads of a `float`. Widening the column to `double` ends it. By its source, Trino 484 no longer compares a list's bits; the connector is promised for 483.
+
+**Test.** `ZerosAndNaNIT`, with the expected failure `soDoesOneThatTrinoKeepsToItself`, and `trinoErrsWithoutAskingTheConnector`.
 
 **Cost.** Filters on `REAL` columns are tested a row at a time.

@@ -1,4 +1,4 @@
-"""Each way to read the rows that changed. A row's last cell is its `_change_type`."""
+"""Each way to read the rows that changed."""
 
 from collections.abc import Callable
 from typing import Any

@@ -10,8 +10,9 @@ from random import Random
 
 import feeds
 import readers
-from judge import Judge
-from programs import Shell, Site
+from judge import KEY_SETS, Judge
+from programs import FailedError, Shell, Site
+from statements import Statements
 from steps import Steps
 
 import ledgerline
@@ -26,6 +27,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--steps", type=int, default=50, help="changes to each table")
     parser.add_argument("--every", type=int, default=4, help="changes between two rounds of reads")
     parser.add_argument("--filters", type=int, default=4, help="filters in each round")
+    parser.add_argument("--probes", type=int, default=12, help="filters on a column that has just changed")
     parser.add_argument("--spark", nargs=2, metavar=("JAVA", "@ARGUMENTS"), help="starts Spark's shell")
     parser.add_argument("--trino", nargs=2, metavar=("JAVA", "@ARGUMENTS"), help="starts Trino's shell")
     parser.add_argument("--only", nargs="+", metavar="READER", help="leave the other readers out")
@@ -35,9 +37,11 @@ def options() -> argparse.Namespace:
 def judge_for(site: Site, spark: Shell | None, trino: Shell | None) -> Judge:
     client = ledgerline.connect(site.url)
     judge = Judge(
+        site,
         {"query": readers.Query(site), "python": readers.Package(client), "pyiceberg": readers.PyIceberg(site.url)},
         {"changes": feeds.of_command(site), "python-feed": feeds.of_package(client)},
     )
+    judge.readers["snapshots"] = readers.PyIcebergBySnapshot(site.url)
     if spark:
         judge.readers |= {"spark": readers.Spark(spark), "delta-spark": readers.DeltaOnSpark(spark, site)}
         judge.feeds["spark-feed"] = feeds.of_spark(readers.Spark(spark))
@@ -50,6 +54,24 @@ def judge_for(site: Site, spark: Shell | None, trino: Shell | None) -> Judge:
     return judge
 
 
+def play(steps: Steps, judge: Judge, random: Random, chosen: argparse.Namespace) -> None:
+    table, first = steps.table, None
+    for step in range(1, chosen.steps + 1):
+        before = max(table.versions)
+        steps.take()
+        if first != min(table.versions):
+            first = min(table.versions)
+            judge.begin_history(table, random)
+        elif max(table.versions) > before + 100:
+            judge.look_back(table)
+        if steps.touched or (steps.spark and steps.spark.has_cache):
+            judge.glance(table, steps.touched, random, chosen.probes)
+        if steps.spark:
+            steps.spark.uncache()
+        if step == 2 or step % chosen.every == 0:
+            judge.examine(table, random, chosen.filters)
+
+
 def main() -> bool:
     chosen = options()
     with Site(chosen.launcher, chosen.folder.resolve()) as site:
@@ -59,20 +81,23 @@ def main() -> bool:
         if chosen.only:
             judge.readers = {name: reader for name, reader in judge.readers.items() if name in chosen.only}
             judge.feeds = {name: feed for name, feed in judge.feeds.items() if name in chosen.only}
+        has_failed_step = False
         end = time.monotonic() + 60 * chosen.minutes
         for seed in itertools.count(chosen.seed):
-            steps, random = Steps(site, seed, spark), Random(f"reads {seed}")
-            for step in range(1, chosen.steps + 1):
-                steps.take()
-                if step == 2 or step % chosen.every == 0:
-                    judge.examine(steps.table, random, chosen.filters)
+            try:
+                play(Steps(site, seed, Statements(spark) if spark else None), judge, Random(f"reads {seed}"), chosen)
+            except FailedError as error:
+                has_failed_step = True
+                print(f"WRONG: a step of seed {seed} failed: {error}")
             if time.monotonic() >= end:
                 break
-    names = [*judge.readers, *judge.feeds]
+    names = [*judge.readers, *judge.feeds, KEY_SETS]
     print(f"Seeds {chosen.seed} to {seed}:")
     for name in names:
         print(f"{name:12}", *(f"{judge.outcomes[name, kind]:6} {kind}" for kind in ("right", "refused", "wrong")))
-    return all(judge.outcomes[name, "right"] and not judge.outcomes[name, "wrong"] for name in names)
+    return not has_failed_step and all(
+        judge.outcomes[name, "right"] and not judge.outcomes[name, "wrong"] for name in names
+    )
 
 
 if __name__ == "__main__":

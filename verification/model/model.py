@@ -5,6 +5,7 @@ import operator
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -41,12 +42,12 @@ class State:
     def cells(self, rows: Iterable[Row]) -> list[list[Any]]:
         return [[row.get(column.serial) for column in self.columns] for row in rows]
 
+    def texts(self, cells: Sequence[object]) -> tuple[str, ...]:
+        """A form of a row in which NaN equals itself, and the two zeros differ."""
+        return tuple(repr(parse(column.kind, cell)) for column, cell in zip(self.columns, cells, strict=True))
+
     def tally(self, rows: Iterable[Sequence[object]]) -> Counter[tuple[str, ...]]:
-        """Counts rows in a form in which NaN equals itself, and the two zeros differ."""
-        return Counter(
-            tuple(repr(parse(column.kind, cell)) for column, cell in zip(self.columns, row, strict=True))
-            for row in rows
-        )
+        return Counter(map(self.texts, rows))
 
 
 @dataclass
@@ -56,6 +57,8 @@ class Table:
     tags: dict[str, int] = field(default_factory=dict)
     changes: dict[str, int] = field(default_factory=dict)
     """For each kind of change for which a reader may refuse it, the last version without one."""
+    restores: set[int] = field(default_factory=set)
+    """The versions that show a changed row as a delete and an insert."""
 
     def expect(self, change: str) -> None:
         self.changes.setdefault(change, max(self.versions))
@@ -73,21 +76,23 @@ class Term:
 
     @staticmethod
     def draw(random: Random, column: Column) -> "Term":
-        test = random.choice([*COMPARISONS, "=", "IN", "NOT IN", "IS NULL", "IS NOT NULL"])
-        count = 0 if "NULL" in test else 2 if "IN" in test else 1
-        return Term(column, test, tuple(random.sample([v for v in column.choices() if v is not None], count)))
+        test = random.choice([*COMPARISONS, "=", "IN", "IN", "NOT IN", "NOT IN", "IS NULL", "IS NOT NULL"])
+        values = [value for value in column.choices() if value is not None]
+        count = 0 if "NULL" in test else random.randint(2, min(5, len(values))) if "IN" in test else 1
+        return Term(column, test, tuple(random.sample(values, count)))
 
     def sql(self, dialect: str) -> str:
         values = ", ".join(literal(self.column.kind, value, dialect) for value in self.values)
         return f"{self.column.name} {self.test} " + (f"({values})" if "IN" in self.test else values)
 
-    def holds(self, row: Row) -> bool:
+    def holds(self, row: Row, orders_zeros: bool = False) -> bool:
+        rank = partial(_rank, orders_zeros=orders_zeros)
         value = row.get(self.column.serial)
         if "NULL" in self.test or value is None:
             return self.test == ("IS NULL" if value is None else "IS NOT NULL")
         if "IN" in self.test:
-            return (_rank(value) in map(_rank, self.values)) == (self.test == "IN")
-        return bool(COMPARISONS[self.test](_rank(value), _rank(self.values[0])))
+            return (rank(value) in map(rank, self.values)) == (self.test == "IN")
+        return bool(COMPARISONS[self.test](rank(value), rank(self.values[0])))
 
     def meets_nan(self, row: Row) -> bool:
         return bool(self.values) and _rank(row.get(self.column.serial))[0]
@@ -101,9 +106,11 @@ class Term:
         return is_test and any(value in numbers for value in self.values)
 
 
-def _rank(value: Any) -> tuple[bool, Any]:
+def _rank(value: Any, orders_zeros: bool = False) -> tuple[bool, Any, float]:
     """NaN is the greatest number."""
-    return (True, 0) if isinstance(value, float) and math.isnan(value) else (False, value)
+    if not isinstance(value, float):
+        return False, value, 0
+    return (True, 0, 0) if math.isnan(value) else (False, value, math.copysign(1, value) if orders_zeros else 0)
 
 
 @dataclass(frozen=True)
@@ -119,5 +126,5 @@ class Filter:
     def sql(self, dialect: str) -> str:
         return f" {self.joint} ".join(term.sql(dialect) for term in self.terms) or "true"
 
-    def holds(self, row: Row) -> bool:
-        return (all if self.joint == "AND" else any)(term.holds(row) for term in self.terms)
+    def holds(self, row: Row, orders_zeros: bool = False) -> bool:
+        return (all if self.joint == "AND" else any)(term.holds(row, orders_zeros) for term in self.terms)

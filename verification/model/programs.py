@@ -8,6 +8,9 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
+from urllib.parse import urlencode
+from urllib.request import Request, urlopen
 
 PATIENCE_SECONDS = 180
 
@@ -56,12 +59,25 @@ class Site(ExitStack):
     def records(self, *arguments: object) -> list[dict[str, Any]]:
         return [json.loads(line, parse_float=str) for line in self.run(*arguments).split("\n") if line]
 
+    def call(self, method: str, path: str, body: str = "", **options: object) -> list[dict[str, Any]]:
+        """The path begins with a table's name."""
+        request = Request(f"{self.url}/v1/tables/{path}?{urlencode(options)}", body.encode() or None, method=method)
+        request.add_header("Ledgerline-Features", "deletion-vectors")
+        try:
+            with urlopen(request, timeout=PATIENCE_SECONDS) as reply:
+                return [json.loads(line) for line in reply]
+        except HTTPError as refusal:
+            raise FailedError(refusal.read().decode()) from None
+
+    def describe(self, table: str) -> dict[str, Any]:
+        return self.call("GET", table)[0]
+
     def _environment(self) -> dict[str, str]:
         return os.environ | ({"LEDGERLINE_COORDINATOR": self.url} if self.url else {})
 
 
 class Shell:
-    """A program that answers each line `["query", ...]` with `answer: VALUE` or `failure: TEXT`."""
+    """A program that answers each line `["try", ...]` with `answer: VALUE` or `failure: TEXT`."""
 
     def __init__(self, site: Site, name: str, command: list[str]) -> None:
         self.log = site.folder / f"{name}.log"
@@ -69,7 +85,7 @@ class Shell:
         self.process = site.start(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
 
     def ask(self, *request: object) -> str:
-        print(json.dumps(["query", *request]), file=self.process.stdin, flush=True)
+        print(json.dumps(["try", *request]), file=self.process.stdin, flush=True)
         for line in self.process.stdout or ():
             kind, _, text = line.partition(": ")
             if kind == "answer":

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from functools import reduce
 from pathlib import Path
 from typing import Any
-from urllib.request import urlopen
 
 import pyiceberg.expressions as iceberg
 from frames import flat
@@ -45,6 +44,9 @@ class Reader(ABC):
     refusals: dict[str, str] = {}
     """For a kind of change, the pattern of the errors that the manual announces for it."""
 
+    orders_zeros = False
+    """Whether the reader's language puts -0.0 below 0.0, even between two literals."""
+
     @abstractmethod
     def rows(self, read: Read) -> list[list[Any]]: ...
 
@@ -68,8 +70,7 @@ class IeeeReader(Reader):
     """One for which NaN is neither less nor greater than anything."""
 
     def can_ask(self, term: Term) -> bool:
-        """Arrow's lists tell the zeros apart."""
-        return not term.has_nan() and not term.equates(0)
+        return not term.has_nan()
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         return term.meets_nan(row)
@@ -149,14 +150,22 @@ class PyIceberg(IeeeReader):
     refusals = {"vectors": "deletion vector", "widen": "PyIceberg would convert|does not fit into precision"}
 
     def rows(self, read: Read) -> list[list[Any]]:
-        name = read.table.name + ("" if read.is_newest else f"@{read.tag or read.version}")
-        table = load_catalog("ledger", uri=self.url + "/iceberg").load_table(("default", name))
         terms = [self._expression(term) for term in read.where.terms] or [iceberg.AlwaysTrue()]
         where = reduce(iceberg.And if read.where.joint == "AND" else iceberg.Or, terms)
-        return flat(read.names, table.scan(where).to_arrow().to_pylist())
+        return flat(read.names, self.scan(read, where).to_arrow().to_pylist())
+
+    def scan(self, read: Read, where: Any) -> Any:
+        return self.load(read.table.name + ("" if read.is_newest else f"@{read.tag or read.version}")).scan(where)
+
+    def load(self, name: str) -> Any:
+        return load_catalog("ledger", uri=self.url + "/iceberg").load_table(("default", name))
 
     def can_ask(self, term: Term) -> bool:
         return super().can_ask(term) and not {math.inf, -math.inf} & set(term.values)
+
+    def may_refuse(self, read: Read, error: Exception) -> bool:
+        lists_zero = any(term.equates(0) for term in read.where.terms)
+        return super().may_refuse(read, error) or (lists_zero and "apart from the list" in str(error))
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         """To Iceberg, null is in no list."""
@@ -176,6 +185,24 @@ class PyIceberg(IeeeReader):
             "IS NOT NULL": iceberg.NotNull,
         }
         return kinds[term.test](term.column.name, *([term.values] if "IN" in term.test else term.values))
+
+
+class PyIcebergBySnapshot(PyIceberg):
+    """It loads the newest version, and reads the others as its snapshots."""
+
+    def scan(self, read: Read, where: Any) -> Any:
+        return self.load(read.table.name).scan(where, snapshot_id=read.version)
+
+    def may_refuse(self, read: Read, error: Exception) -> bool:
+        """It binds a filter to today's columns, and may fail on those before the catalog can refuse it."""
+        names = {column.serial: column.name for column in read.table.newest.columns}
+        is_renamed = any(names.get(term.column.serial) != term.column.name for term in read.where.terms)
+        is_far_back = max(read.table.versions) - read.version >= 100
+        return (
+            super().may_refuse(read, error)
+            or (is_renamed and bool(re.search("would filter by today's|Could not find field|not convert", str(error))))
+            or (is_far_back and bool(re.search("too far back|Snapshot not found", str(error))))
+        )
 
 
 EXPORT_REFUSALS = {"widen": "as a decimal.*so a filter in Delta on Spark may miss its rows"}
@@ -215,16 +242,17 @@ class DeltaRs(IeeeReader):
     site: Site
     shell: Shell
     engine = "delta-rs"
+    orders_zeros = True
     refusals = dict.fromkeys(["vectors", "rename", "drop"], "variantShredding") | EXPORT_REFUSALS
 
     def rows(self, read: Read) -> list[list[Any]]:
-        with urlopen(f"{self.site.url}/v1/tables/{read.table.name}") as description:
-            folder = exported(self.site, read, Path(json.load(description)["location"]))
+        folder = exported(self.site, read, Path(self.site.describe(read.table.name)["location"]))
         return list(json.loads(self.shell.ask(self.engine, str(folder), read.names, pickle.dumps(read.where).hex())))
 
 
 class Polars(DeltaRs):
     engine = "polars"
+    orders_zeros = False
     refusals = {
         **dict.fromkeys(["vectors", "rename", "drop", "null partition"], "(?i)variantShredding|column ?mapping"),
         "widen": EXPORT_REFUSALS["widen"] + "|SchemaError.*Decimal",

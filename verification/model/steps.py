@@ -2,15 +2,21 @@
 
 import itertools
 import json
+import re
 from collections.abc import Callable, Iterable
 from dataclasses import replace
+from functools import partial
+from pathlib import Path
 from random import Random
 from typing import Any
 
 import pyarrow.parquet as pq
-from frames import BOX, to_arrow
+from frames import BOX, to_arrow, to_spark
 from model import ID, PART, Column, Filter, Row, State, Table
-from programs import Shell, Site
+from own_writer import PARTITION, OwnWriter
+from programs import FailedError, Site
+from readers import PyIceberg
+from statements import Statements
 from values import TYPES, WIDER, literal
 
 import ledgerline
@@ -22,7 +28,7 @@ ANCHOR = Column(2, BOX + "kept", "integer")
 
 
 class Steps:
-    def __init__(self, site: Site, seed: int, spark: Shell | None) -> None:
+    def __init__(self, site: Site, seed: int, spark: Statements | None) -> None:
         self.site = site
         self.spark = spark
         self.client = ledgerline.connect(site.url)
@@ -34,6 +40,13 @@ class Steps:
         self.backup: tuple[str, State, set[int]] | None = None
         self.deck: list[Callable[[], None]] = []
         self.table = self._create()
+        self.writer = OwnWriter(site, self.table)
+        self.written: tuple[Path, Row] | None = None
+        self.touched: list[Column] = []
+        """The columns that the last step was about."""
+        self.ages = seed % 5 == 0
+        if self.ages:
+            self._append_by_iceberg()
         if seed % 4 == 1:
             self.table.expect("null partition")
         # Vectors close a table to some readers for good.
@@ -45,18 +58,65 @@ class Steps:
             rows = [self.append, self.merge, self.update, self.delete]
             columns = [self.add_column, self.rename_column, self.swap_columns, self.drop_column, self.widen_column]
             table = [self.optimize, self.vectors, self.key, self.tag, self.restore, self.rename, self.back_up]
-            self.deck = [*rows, *rows, *columns, self.widen_column, *table, self.recover, self.checkpoint]
+            others = [self.negate, self.insert_missing, self.merge_in_spark, self.commit_own_file, self.append_again]
+            self.deck = [*rows, *rows, *columns, self.widen_column, *table, self.recover, self.checkpoint, *others]
+            self.deck += [self.age] if self.ages else []
             self.random.shuffle(self.deck)
+        self.touched = []
         (self.deck.pop() if len(self.table.newest.rows) > 8 else self.append)()
 
     def append(self) -> None:
         rows = [self._row(next(self.ids)) for _ in range(self.random.randint(1, 24))]
         if self.random.random() < 0.5:
-            print("Python appends", len(rows), "rows")
-            self.client.table(self.table.name).append(to_arrow(self.table.newest.columns, rows))
+            self._append_by_python(rows)
         else:
             self._run("append", self._file(rows))
-        self._note_rows([*self.table.newest.rows, *rows])
+            self._note_rows([*self.table.newest.rows, *rows])
+
+    def insert_missing(self) -> None:
+        """Another writer has appended one of the rows already, perhaps since Spark cached the table."""
+        if spark := self._spark_at_times(1):
+            there, missing = self._row(next(self.ids)), self._row(next(self.ids))
+            self._append_by_python([there])
+            table = f"ledger.{self.table.name}"
+            insert = f"INSERT INTO {table} BY NAME SELECT * FROM {self._source([there, missing])} ANTI JOIN {table}"
+            try:
+                spark.run_guarded(insert + " USING (id)")
+            except FailedError as error:
+                if not (spark.has_cache and "is out of date" in str(error)):
+                    raise
+                spark.uncache()
+            else:
+                self._note_rows([*self.table.newest.rows, missing])
+
+    def commit_own_file(self) -> None:
+        """Its writer began after the last such step, and is refused only if a recovery has ended that version."""
+        row = {c.serial: self.random.choice([None, self.random.choice(self._values(c))]) for c in self.writer.columns}
+        row |= {ID.serial: next(self.ids), PART.serial: PARTITION}
+        try:
+            self.written = self.writer.commit(row), row
+        except FailedError as error:
+            if self.writer.version in self.table.versions or "conflict" not in str(error):
+                raise
+        else:
+            self._note_rows([*self.table.newest.rows, row])
+            self.touched = [column for column in self.table.newest.columns if column not in self.writer.columns]
+        self.writer = OwnWriter(self.site, self.table)
+
+    def append_again(self) -> None:
+        """A deleted row is got back from its removed file, which is refused if that has other names than the table."""
+        if self.written:
+            file, row = self.written
+            self._run("delete", "--where", f"id = {row[ID.serial]}")
+            self._note_rows(other for other in self.table.newest.rows if other[ID.serial] != row[ID.serial])
+            try:
+                self._run("append", str(file))
+            except FailedError as error:
+                is_announced = re.search("under other names|has no (column|field)", str(error))
+                if not (is_announced and self.table.changes.keys() & {"rename", "drop"}):
+                    raise
+            else:
+                self._note_rows([*self.table.newest.rows, row])
 
     def merge(self) -> None:
         rows = {row[ID.serial]: row for row in self.table.newest.rows}
@@ -64,36 +124,50 @@ class Steps:
         self._run("merge", "--source", self._file(list(source.values())), "--on=id")
         self._note_rows((rows | source).values())
 
+    def merge_in_spark(self) -> None:
+        """Part of its key is a struct's field."""
+        rows = {row[ID.serial]: row for row in self.table.newest.rows}
+        keyed = [key for key, row in rows.items() if row[ANCHOR.serial] is not None]
+        if spark := self._spark_at_times(1):
+            matched = self.random.sample(keyed, min(3, len(keyed)))
+            source = [self._row(key) | {ANCHOR.serial: rows[key][ANCHOR.serial]} for key in matched]
+            source.append(self._row(next(self.ids)))
+            spark.run(
+                self.table.name,
+                f"MERGE INTO ledger.{self.table.name} t USING {self._source(source)} s"
+                f" ON t.id = s.id AND t.{ANCHOR.name} = s.{ANCHOR.name}"
+                " WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *",
+            )
+            self._note_rows((rows | {row[ID.serial]: row for row in source}).values())
+
     def update(self) -> None:
-        where = self._some_rows()
         column = self.random.choice(self.table.newest.columns[1:])
         value = self.random.choice(self._values(column))
-        if self.random.random() < 0.4 and self.spark:
-            assignment = f"{column.name} = {literal(column.kind, value, 'spark')}"
-            self._ask(self.spark, f"UPDATE ledger.{self.table.name} SET {assignment} WHERE {where.sql('spark')}")
-        else:
-            assignment = f"{column.name} = {literal(column.kind, value, 'duckdb')}"
-            self._run("update", "--set", assignment, "--where", where.sql("duckdb"))
-        self._note_rows(row | {column.serial: value} if where.holds(row) else row for row in self.table.newest.rows)
+        self._update(column, partial(literal, column.kind, value), lambda _: value, self._some_rows())
+
+    def negate(self) -> None:
+        """That changes a zero, and not a NaN."""
+        if floating := [column for column in self._changeable() if column.kind in ("float", "double")]:
+            column = self.random.choice(floating)
+            self._update(column, lambda _: f"-{column.name}", lambda old: None if old is None else -old, Filter())
 
     def delete(self) -> None:
         where = self._some_rows()
-        if self.random.random() < 0.4 and self.spark:
-            self._ask(self.spark, f"DELETE FROM ledger.{self.table.name} WHERE {where.sql('spark')}")
+        if spark := self._spark_at_times():
+            spark.run(self.table.name, f"DELETE FROM ledger.{self.table.name} WHERE {where.sql('spark')}")
         else:
             self._run("delete", "--where", where.sql("duckdb"))
         self._note_rows(row for row in self.table.newest.rows if not where.holds(row))
 
     def add_column(self) -> None:
         if name := self._free_name(self.random.choice(["", "", BOX])):
-            column = self._column(name, TYPES)
-            self._run("alter", f"--add-column={column.name} {column.kind}")
-            self._note_columns([*self.table.newest.columns, column])
+            self._add(self._spark_at_times(), self._column(name, TYPES))
 
     def rename_column(self) -> None:
         column = self.random.choice(self._changeable())
         if name := self._free_name(BOX if column.name.startswith(BOX) else ""):
-            self._run("alter", f"--rename-column={column.name}:{name.removeprefix(BOX)}")
+            old, new = column.name, name.removeprefix(BOX)
+            self._alter(self._spark_at_times(), f"--rename-column={old}:{new}", f"RENAME COLUMN {old} TO {new}")
             self._note_changed("rename", replace(column, name=name))
 
     def swap_columns(self) -> None:
@@ -104,19 +178,20 @@ class Steps:
     def drop_column(self) -> None:
         """A new column takes its name if few are left, and otherwise at times."""
         column = self.random.choice([c for c in self._changeable() if c.serial not in self.keys])
-        self._run("alter", f"--drop-column={column.name}")
+        spark = self._spark_at_times()
+        self._alter(spark, f"--drop-column={column.name}", f"DROP COLUMN {column.name}")
         self.table.expect("drop")
         self._note_columns(c for c in self.table.newest.columns if c != column)
         if self.random.random() < 0.5 or sum("." not in c.name for c in self._changeable()) < 4:
-            heir = self._column(column.name, [column.kind, self.random.choice(list(TYPES))])
-            self._run("alter", f"--add-column={heir.name} {heir.kind}")
-            self._note_columns([*self.table.newest.columns, heir])
+            self._add(spark, self._column(column.name, [column.kind, self.random.choice(list(TYPES))]))
 
     def widen_column(self) -> None:
         if narrow := [column for column in self._changeable() if column.kind in WIDER]:
             column = self.random.choice(narrow)
-            self._run("alter", f"--widen-column={column.name} {WIDER[column.kind]}")
-            self._note_changed("widen", replace(column, kind=WIDER[column.kind]))
+            wide = replace(column, kind=WIDER[column.kind])
+            option, clause = f"--widen-column={wide.name} {wide.kind}", f"ALTER COLUMN {wide.name} TYPE {wide.kind}"
+            self._alter(self._spark_at_times(), option, clause)
+            self._note_changed("widen", wide)
 
     def vectors(self) -> None:
         if self.uses_vectors:
@@ -136,15 +211,24 @@ class Steps:
     def checkpoint(self) -> None:
         self._keep_rows("checkpoint")
 
+    def age(self) -> None:
+        """So many versions follow that the Iceberg catalog lists only those that hold an app's last epoch."""
+        print("A thousand versions pass")
+        for number in range(1000):
+            self.site.call("PATCH", self.table.name, json.dumps({"properties": {"age": str(number)}}))
+        self._note(self.table.newest)
+
     def tag(self) -> None:
         name, version = f"tag{max(self.table.versions)}", self.random.choice(list(self.table.versions))
         self._keep_rows("tag", name, f"--version={version}")
         self.table.tags[name] = version
 
     def restore(self) -> None:
-        version = self.random.choice(list(self.table.versions))
+        before, version = max(self.table.versions), self.random.choice(list(self.table.versions))
         self._run("restore", f"--version={version}")
         self._note_rows(self.table.versions[version].rows)
+        if max(self.table.versions) > before:
+            self.table.restores.add(max(self.table.versions))
 
     def rename(self) -> None:
         name = next(self.names)
@@ -162,8 +246,10 @@ class Steps:
             return self.back_up()
         name, state, self.keys = self.backup
         self._run("recover", f"--from={self.site.folder / 'backups' / name}", "--replace")
-        self.table.versions, self.table.tags, self.backup = {}, {}, None
+        self.table.versions, self.table.tags, self.backup, self.written = {}, {}, None, None
         self._note(state)
+        # Nobody has told the writer.
+        self.deck.append(self.commit_own_file)
 
     def _create(self) -> Table:
         top = [self._column(name, WIDER if name < "c" else TYPES) for name in NAMES[:5]]
@@ -211,12 +297,49 @@ class Steps:
         print(command, self.table.name, *arguments)
         self.site.run(command, self.table.name, *arguments)
 
-    def _ask(self, spark: Shell, statement: str) -> None:
-        print("Spark:", statement)
-        # The statement owes nothing to the rows that this Spark has collected for the judge.
-        setting = f"spark.ledgerline.readVersion.{self.table.name}"
-        for each in (f"SET {setting} = none", statement, f"RESET {setting}"):
-            spark.ask(each)
+    def _append_by_python(self, rows: list[Row]) -> None:
+        print("Python appends", len(rows), "rows")
+        self.client.table(self.table.name).append(to_arrow(self.table.newest.columns, rows))
+        self._note_rows([*self.table.newest.rows, *rows])
+
+    def _append_by_iceberg(self) -> None:
+        """The catalog lists this version for good, since it holds the app's last epoch."""
+        self._keep_rows("alter", "--property=iceberg.appends=true")
+        row = {column.serial: column.choices()[2] for column in self.table.newest.columns}
+        row |= {ID.serial: next(self.ids), PART.serial: PARTITION}
+        epoch = {"ledgerline.app": "first", "ledgerline.epoch": "1"}
+        PyIceberg(self.site.url).load(self.table.name).append(to_arrow(self.table.newest.columns, [row]), epoch)
+        self._note_rows([row])
+
+    def _source(self, rows: list[Row]) -> str:
+        return to_spark(self.table.newest.columns, rows)
+
+    def _spark_at_times(self, chance: float = 0.4) -> Statements | None:
+        """More often than not, it has then cached the table."""
+        is_chosen, caches = self.random.random() < chance, self.random.random() < 0.6
+        if self.spark and is_chosen and caches:
+            self.spark.cache(self.table.name)
+        return self.spark if is_chosen else None
+
+    def _update(self, column: Column, sql: Callable[[str], str], new: Callable[[Any], Any], where: Filter) -> None:
+        """`sql` spells the new value in a dialect, and `new` makes it from the old one."""
+        if spark := self._spark_at_times():
+            clauses = f"SET {column.name} = {sql('spark')} WHERE {where.sql('spark')}"
+            spark.run(self.table.name, f"UPDATE ledger.{self.table.name} {clauses}")
+        else:
+            self._run("update", "--set", f"{column.name} = {sql('duckdb')}", "--where", where.sql("duckdb"))
+        rows = self.table.newest.rows
+        self._note_rows(row | {column.serial: new(row.get(column.serial))} if where.holds(row) else row for row in rows)
+
+    def _add(self, spark: Statements | None, column: Column) -> None:
+        self._alter(spark, f"--add-column={column.name} {column.kind}", f"ADD COLUMN {column.name} {column.kind}")
+        self._note_columns([*self.table.newest.columns, column])
+
+    def _alter(self, spark: Statements | None, option: str, clause: str) -> None:
+        if spark:
+            spark.run(self.table.name, f"ALTER TABLE ledger.{self.table.name} {clause}")
+        else:
+            self._run("alter", option)
 
     def _keep_rows(self, command: str, *arguments: str) -> None:
         self._run(command, *arguments)
@@ -228,7 +351,9 @@ class Steps:
         self._note_columns(by_serial.get(column.serial, column) for column in self.table.newest.columns)
 
     def _note_columns(self, columns: Iterable[Column]) -> None:
-        self._note(replace(self.table.newest, columns=tuple(columns)))
+        state = replace(self.table.newest, columns=tuple(columns))
+        self.touched = [column for column in state.columns if column not in self.table.newest.columns]
+        self._note(state)
 
     def _note_rows(self, rows: Iterable[Row]) -> None:
         self._note(replace(self.table.newest, rows=tuple(rows)))

@@ -23,8 +23,8 @@ def single(number: float) -> float:
 
 
 def _whole(bits: int) -> list[int]:
-    """The bounds of the type, and the numbers just beyond each narrower one."""
-    beyond = [sign * (2 ** (narrower - 1) + 1) for narrower in (8, 16, 32) if narrower < bits for sign in (1, -1)]
+    """The bounds of the type, and numbers beyond each narrower one that would be among its values if they were cut."""
+    beyond = [n for less in (8, 16, 32) if less < bits for n in (2 ** (less - 1), -(2 ** (less - 1)) - 1, 2**less + 7)]
     return [0, 1, -1, 7, -(2 ** (bits - 1)), 2 ** (bits - 1) - 1, *beyond]
 
 
@@ -33,7 +33,7 @@ def _decimals(digits: int) -> list[Decimal]:
     return [Decimal(text) for text in ("0.00", "0.01", "-0.10", "12.50", greatest, "-" + greatest)]
 
 
-_SPECIAL = [0.0, -0.0, 0.5, -1.25, math.nan, math.inf, -math.inf]
+_SPECIAL = [0.0, -0.0, 0.5, -1.25, math.nan, -math.nan, math.inf, -math.inf]
 _CLOCKS = [
     datetime(1970, 1, 1),
     datetime(1969, 12, 31, 23, 59, 59, 999_999),

@@ -12,6 +12,7 @@ class EveryReaderTest {
     void allButTrinoAgreeWithAModelOfRandomChanges(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
         List<String> shell = List.of(Shell.class.getName(), folder.toString());
-        ModelRun.assertFindsNothing(folder, "spark", shell, "--seed=3", "--steps=28", "--every=7", "--filters=2");
+        ModelRun.assertFindsNothing(
+                folder, "spark", shell, "--seed=3", "--steps=28", "--every=7", "--filters=2", "--probes=1");
     }
 }

@@ -12,7 +12,7 @@ import org.apache.spark.sql.SparkSession;
 
 /**
  * One Spark for {@code verification/model}, with its scratch files in the folder that the argument names. It answers
- * each line {@code ["query", SQL]} with the first value, and ends with its input.
+ * each line {@code ["try", SQL]} with the first value, and ends with its input.
  */
 public final class Shell {
     private Shell() {}

@@ -14,6 +14,7 @@ import java.util.Optional;
 /**
  * One Trino node for the programs under {@code verification/}. Its arguments are the folder of plugins, and the classes
  * of further ones. It answers each line {@code ["query", SQL]} with the first value, and ends with its input.
+ * A failure ends it too, unless the line says {@code "try"}.
  */
 public final class Shell {
     private Shell() {}
@@ -32,12 +33,19 @@ public final class Shell {
                         .newInstance());
             }
             for (String line = IO.readln(); line != null; line = IO.readln()) {
-                String sql = Json.mapper().readValue(line, String[].class)[1];
-                out.println("answer: "
-                        + trino.execute(sql).getMaterializedRows().stream()
-                                .findFirst()
-                                .map(row -> row.getField(0))
-                                .orElse(""));
+                String[] request = Json.mapper().readValue(line, String[].class);
+                try {
+                    out.println("answer: "
+                            + trino.execute(request[1]).getMaterializedRows().stream()
+                                    .findFirst()
+                                    .map(row -> row.getField(0))
+                                    .orElse(""));
+                } catch (RuntimeException e) {
+                    if (!request[0].equals("try")) {
+                        throw e;
+                    }
+                    out.println("failure: " + e.toString().replace('\n', ' '));
+                }
             }
         }
         System.exit(0);

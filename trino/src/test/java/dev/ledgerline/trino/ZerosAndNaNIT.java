@@ -80,6 +80,18 @@ record ZerosAndNaNIT(Cluster cluster) {
                 .containsExactly("[1]");
     }
 
+    /** Why no connector can mend those two. */
+    @Test
+    void trinoErrsWithoutAskingTheConnector() {
+        assertThat(cluster.rows("SELECT x = 0, x IN (0, 7) FROM UNNEST(ARRAY[REAL '-0.0']) AS t (x)"))
+                .containsExactly("[true, false]");
+        assertThat(cluster.rows("EXPLAIN SELECT id FROM zeros WHERE x IN (infinity(), -infinity())"))
+                .singleElement()
+                .asString()
+                .contains("Values")
+                .doesNotContain("zeros");
+    }
+
     private List<String> idsWhere(String filter) {
         return cluster.rows("SELECT array_join(array_agg(id ORDER BY id), ', ') FROM zeros WHERE " + filter).stream()
                 .map(row -> row.substring(1, row.length() - 1))
