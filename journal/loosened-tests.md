@@ -33,4 +33,3 @@ It excuses an error only by its text, and compares whole reads exactly. But a pa
 - A change excuses refusals at every later version.
 - One right answer is enough for a reader, and the first round comes after two steps. So PyIceberg, delta-rs and Polars may be refused in most rounds.
 - The build's two seeds have no null partition.
-- A feed is judged by its sum over a range, and an update counts as a delete and an insert.
