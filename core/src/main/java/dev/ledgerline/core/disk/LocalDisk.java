@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -43,7 +43,8 @@ public final class LocalDisk implements AutoCloseable {
     private final AtomicLong lastNumber = new AtomicLong();
 
     /** Files are opened again by their paths, and another process's files may have come into the directory. */
-    private final String scratchPrefix = "scratch-" + UUID.randomUUID() + "-";
+    private final String scratchPrefix =
+            "scratch-" + Long.toHexString(Platform.system().randomLong()) + "-";
 
     private LocalDisk(Path directory, FileChannel lock, DiskSpace space, boolean temporary) {
         this.temporary = temporary;
