@@ -21,4 +21,7 @@ Without a filter, both give every value exactly.
 2. Spark skips by the data file's own footer, under settings of the session. A log could hide a column from that only by mapping it to another name than the file's, and Polars refuses all column mapping. D7 promises one log for both.
 3. The export cannot know the later filters. Any file with a 0.0 is missed by a filter for -0.0, so it would have to refuse nearly every table with a floating column.
 
+**Second reading.** An independent model reviewer finds that the argument holds, on the manual's promise that an export copies no data. The readers' faults were taken from the table above, not from their source.
+Point 3 covers only the zeros. An export could tell the files with those ten days, but refusing them would also stop the reads without such a filter, which are right.
+
 **Test.** `MisleadingFilesTest.sparkFindsADayOfOctober1582` is expected to fail. The model test holds delta-rs to its own order of the zeros, and does not put these filters to Delta on Spark.

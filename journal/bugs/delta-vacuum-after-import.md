@@ -26,6 +26,9 @@ A table with commits of its own also follows Delta commits that only move rows. 
 
 **Still open.** A read that was planned before Delta's delete fails once, and an earlier export for good: the contract fixes the path, and Delta owns it.
 
+**Second reading.** An independent model reviewer finds that the argument holds only for programs that open a plan's paths themselves, since plans must give Delta's folder as `root`. It does not hold for Ledgerline's own readers or for exports.
+Left to try: the commands, Python and both connectors open the spare when a planned file is missing. An export names the spares from the start.
+
 **Test.** `SpareCopiesTest`. `LogReplayTest.anImportedFileOutlastsDeltasVacuum` and the tests after it, of which `aPlanOutlastsDeltasVacuum` is expected to fail, `aTableWithCommitsOfItsOwnFollowsDeltasCompactionsAndNothingElse`,
 and `PlanFormatTest.onlyAFileThatHasLeftTheRootIsPlannedUnderTheSpareRoot`.
 

@@ -14,6 +14,9 @@ that version, and one for another table is refused. For Java clients the id of t
 table's id, and they refuse a file whose spec they do not know. If a proxy has dropped the cookie of one of these
 clients, a plan that names no version is refused.
 
+**Second reading.** An independent model reviewer finds that the argument holds for PyIceberg 0.11, whose `refresh()` calls `load_table` and whose plans use the catalog's session. The premise is that the server plans. Real manifests would pin each handle, but lose the guards that need the filter.
+It does not hold for Java with tokens. Iceberg 1.12 takes a token from each load's `config`, and sends it with that handle's plans and refreshes. Left to try: give each load its own token, and keep the version's cookie by it. A server cannot turn that on for a client without a token.
+
 **Test.** `aTableIsReadAtTheVersionThatWasLoaded` and `aTableThatWasLoadedBeforeADropDoesNotReadTheNextOfItsName` in
 `StockSparkTest`, and their twins in `test_pyiceberg.py`, with `test_a_client_whose_cookies_are_dropped_must_name_its_version`.
 `test_an_old_table_is_refused_even_after_its_catalog_has_loaded_the_new_one` is expected to fail.

@@ -24,4 +24,7 @@ That pair must succeed beside any other append (E21), and the merge must not. No
 
 Ledgerline's own connector checks such merges.
 
+**Second reading.** An independent model reviewer finds that the argument holds. In Iceberg 1.12, `SparkWrite.BatchAppend` commits with no validation, and its summary has neither a merge's figures nor the version that was read.
+The premise is the manual's promise that Iceberg's appends never conflict with each other.
+
 **Test.** `SparkAppendTest.twoMergesThatOnlyInsertLeaveAKeyOnce`, expected to fail.

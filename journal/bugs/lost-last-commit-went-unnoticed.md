@@ -17,6 +17,10 @@ A store that confirms what it has not synced can do that, so MinIO's setting in 
 
 **What is left.** Reads do not wait for a milestone, since a full store must still be read. So a version that was served but never acknowledged may rest on its slot alone.
 
+**Second reading.** An independent model reviewer finds that the argument holds only if the store is the sole witness, as when every local directory is lost too.
+Left to try: each coordinator notes a table's id and last confirmed slot in `--local-dir`, and refuses a shorter log after a restart. A whole store that is set back on purpose would then need `recover`, as one folder does today.
+Reads could also wait for a milestone unless the store refuses it.
+
 **Test.** `UnfinishedCopyTest.aCommitIsMissedThoughItsCoordinatorDiedWithItsReply`, and the one after it.
 `UnfinishedCopyTest.aCommitIsMissedThoughItsMilestoneIsLostToo`, an expected failure, shows the loss of both objects.
 

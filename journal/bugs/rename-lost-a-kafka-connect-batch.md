@@ -22,6 +22,9 @@ Showing the old UUID on the new table: the sink would send both tables' files in
 Telling the sink by a cookie: only one of its tasks commits, so the others would write for the new table, and their files would be dropped. Its loads carry no header of their own.
 Holding only the name under which a sink last committed: that lost the first batch of a sink, which until then looks like any Java reader. It also freed the name between the two commits of a round that has files under both.
 
+**Second reading.** An independent model reviewer finds that the argument holds. In Iceberg 1.12, `CachingCatalog` has no `tableExists` of its own, so Spark's check is a plain load. The sink skips its commit when that load finds no table.
+The premise is that both run unchanged, with their default settings.
+
 **Test.** In `SparkAppendTest`: `kafkaConnectAloneCommitsItsBacklogUnderATablesFormerName`, `aNameStaysWithKafkaConnectWhileItsTableTakesAppends`, `aTableThatKafkaConnectMayWriteIsReplacedOnlyByItsId`, `aNameStaysWithKafkaConnectBeforeItsFirstCommit`,
 `kafkaConnectFindsUnderEachNameTheOffsetsThatItCommittedThere` and `theFormerNameOfATableThatTakesNoAppendsIsNoTable`.
 

@@ -10,6 +10,9 @@ Fixed, but for the case of `WholeFileTest.aSumUnderAnUnknownLabelIsNoData`, whic
 
 **Fix.** A row is refused if its only words are a label such as "Total" or "Summe", and one of its numbers is the sum of that column, from the top or from the last such row. `--total-rows` decides. `query` quotes such labels, so its CSV still loads back whole.
 
+**Second reading.** An independent model reviewer agrees that no reader can tell the two files apart, but finds that the argument does not hold. The same is true under a known label, where both are refused. For `query`, a running sum of each column is only a cost.
+Left to try: refuse a last row with any label if two or more columns hold numbers, and each is the sum of three or more rows above it, not all zero. `query` quotes that label. A lone column's sum would stay data, since chance explains it too often.
+
 **Test.** `WholeFileTest.aRowOfTotalsIsSkippedOrKeptOnlyOnRequest` and `aRowThatIsOnlyNamedTotalIsData`; `CsvRoundTripTest.soDoOtherTypes`.
 
 **Cost.** A file with such a label is read once more.

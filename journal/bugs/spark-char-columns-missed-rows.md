@@ -23,6 +23,9 @@ It stores a top-level column's values without the padding, so that `code = 'ab'`
 So only the table's owner can decide on the last, with `UPDATE t SET code = code` in Spark.
 Only Spark shows the padding, as to `length` and `LIKE`.
 
+**Second reading.** An independent model reviewer finds that the argument holds. The stored `'ab  '` does not say whether its writer meant the spaces, and Iceberg's and Delta's readers compare it themselves.
+The premise is that Ledgerline changes no stored value unasked.
+
 **Test.** In `ExactValuesTest`: `noNewColumnIsAChar`, `aCharColumnOfAnEarlierTableIsComparedAsItIsRead`, `enginesAndStatementsMatchTheSameRowsOfACharColumn`, and the expected failure `alsoWhereAnEarlierReleaseHasStoredThePadding`.
 The scripts of clients/15 and clients/16 were replaced by copies that create their table over HTTP.
 

@@ -16,6 +16,9 @@ A copy by time travel counts from the version that was the newest when it was re
 
 Counting every unknown source also stops jobs that export a table and reload it from elsewhere. Exempting older sources [lost appends](spark-took-a-copy-for-unrelated.md), and was undone.
 
+**Second reading.** An independent model reviewer finds that the argument holds for a copy that bears no mark, such as the test's CSV. The premise is that an overwrite from a supplier's files must run beside appenders.
+It does not hold for a Parquet copy by another Spark application. Left to try: put the table's id and version into the metadata of a scan's columns. Spark keeps that in the footers it writes, so an overwrite could take it as its `readVersion`.
+
 **Test.** `CopiesTest`. `TwinJobsTest.aCopyInFilesUndoesABadLoad` made the very calls of this bug on purpose. It now expects `conflict`, and then its old result with `readVersion = none`.
 
 **Cost.** An application that has read a table, and overwrites it after another's write from unrelated rows, must say `readVersion = none`. Time travel makes one more request.

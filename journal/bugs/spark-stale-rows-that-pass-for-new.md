@@ -9,6 +9,9 @@ if one application does both steps. `StaleRowsTest` has all eight. Near E4 and E
   The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.whatCannotBeLostStopsNoOverwrite` and `aSelectStopsNoStatementWithPlainValues` require to run.
 - Rows that were collected by time travel, or from a feed of changes that names its end. The program has named their versions.
 
+**Second reading.** An independent model reviewer agrees that collected literals cannot be told from typed ones. But the argument does not hold for an overwrite: the other twins are refused too, and only a test demands that this one runs.
+Left to try: after a collect and another writer's commit, judge `INSERT OVERWRITE … VALUES` as a frame of the same rows is judged. For `SET n = 8` and time travel it holds, on the premise that plain updates and deliberate rollbacks must run.
+
 What follows is how things stood before there was such a way out.
 
 **Found by** the authors of the guard, by reading.

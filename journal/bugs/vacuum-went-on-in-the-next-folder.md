@@ -23,4 +23,7 @@ a table that was dropped, removed, created again and loaded with the same file n
 had been changed to keep the catalog. Deletes [name their objects](../late-deletes-and-clocks.md#a-store-that-is-emptied) again, now also in a bucket without versioning.
 MinIO without versioning is still open to a delete that is held up after its check: `MinioLockTest.andIfItIsHeldUpAfterItsCheck` is expected to fail. Only unique folders would end that, since MinIO ignores a delete's conditions and an emptied store holds nothing to tell by. They would break the promise that a name's first table lies in `STORE/NAME`, and [each writer that relies on it](../backup.md#the-names-own-folder).
 
+**Second reading.** An independent model reviewer confirms from MinIO's source of February 2026 that deletes ignore conditions. But the argument that only unique folders help does not hold. MinIO refuses an expired presigned request by its own clock, and tests that after it has read a batch's body.
+Left to try: presign each delete before the check, valid for a few seconds by the store's clock, and have a new catalog wait that long before its first table. A stall inside MinIO would remain, and so would a file that is stored before its table exists.
+
 **Test.** `HeldUpVacuum` on a directory, S3Proxy and MinIO, and at every step of a vacuum, `VacuumOfAReplacedFolderTest`.

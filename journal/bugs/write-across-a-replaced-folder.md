@@ -27,4 +27,7 @@ And that is the store of a writer who never stored it, whose commit is allowed. 
 **What is left.** A restore between the look and the commit lets the commit land, though it is not confirmed. The workers
 of a merge that was open when the backup was taken are not guarded. `recover` has none of these cases, since it moves the table to a new location.
 
+**Second reading.** An independent model reviewer finds that the argument holds for `rsync --delete` and a bucket's sync, which leave the log untouched. The premise is that a commit may name a file that is not stored.
+It does not hold for a whole copy that is made in a bucket, or while the table is closed: that changes the first slot's date or inode. Left to try: record those outside the folder, and look for added files for a day after they change.
+
 **Test.** `WrittenFolderTest`, `WritesAcrossABackupTest` and Spark's `WriteAcrossABackupTest`. `ReplacedFolderTest` has other programs' cases, the open one as an expected failure.

@@ -17,6 +17,9 @@ Removals from before this release are judged so only once a token has committed 
 **Rejected.** Comparing the size with the entry's: at the commit, the refusals would let a token search for the size, and removal records do not keep it.
 Sparing files that were stored long before their commit: a table's own registered files would then stay for good, and a new file would still be open to it.
 
+**Second reading.** An independent model reviewer finds that the argument holds. A writer stores its files without the coordinator, so the store and the log are the same for its file and for a stranger's.
+The premise is that a `write` token may commit any Parquet file under the folder, and that vacuum frees what it removes.
+
 **Test.** `OtherFilesTest`. It replaces `StoreDatesTest.aStrangersFileSurvivesBeingAddedAndRemoved`, which committed without a token.
 `aStrangersParquetFileSurvivesBeingAddedAndRemoved` is expected to fail.
 
