@@ -1,6 +1,6 @@
 # `optimize` failed if it outlasted the retention
 
-Partly fixed.
+Fixed.
 
 **Found by** the author.
 
@@ -8,10 +8,12 @@ Partly fixed.
 
 **Cause.** It learns what others have done from the changes since its last look, and those had expired.
 
-**Fix.** It plans again from the newest version.
+**Fix.** It plans again from the newest version. Once a plan has packed nothing, it also watches each batch: where changes have expired, it looks the batch's files up in the newest version and keeps its work.
+A path may have been vacuumed and used again meanwhile, so the stored file must also have the ETag or inode, and the date, that it had before it was read.
+As for any write with a `readVersion`, the moment between the last look and the commit must fit in the retention.
 
-**Still open.** It gives up after three plans that packed nothing, so it fails if every batch outlasts the retention. A pin would keep the changes, but needs an admin's token, and a hold stops packing itself.
+**Considered.** A pin would keep the changes, but needs an admin's token, and a hold stops packing itself.
 
-**Test.** `OptimizeTest.aRunWhoseVersionExpiresGoesOnFromTheNewest`. `aRunEndsEvenIfEveryBatchOutlastsTheRetention` is expected to fail.
+**Test.** In `OptimizeTest`: `aRunWhoseVersionExpiresGoesOnFromTheNewest`, `aRunEndsEvenIfEveryBatchOutlastsTheRetention`, `aRemovalAmongExpiredChangesStands` and `aFileThatTookThePathOfAReadOneAmongExpiredChangesStays`.
 
-**Cost.** The batch at hand is read again.
+**Cost.** The first batch is read again. A watched batch asks the store about each file, and takes a plan and another such round whenever changes have expired.

@@ -2,18 +2,19 @@ package dev.ledgerline.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Product;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.rewrite.OptimizeReport;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -133,18 +134,49 @@ class OptimizeTest {
     }
 
     @Test
-    @KnownBug(value = "optimize-outlasted-the-retention", failsWith = "the failure of the run")
-    void aRunEndsEvenIfEveryBatchOutlastsTheRetention() {
-        assertThat(catchThrowable(() -> optimizeWhileVersionsExpire(100)))
-                .as("the failure of the run")
-                .isNull();
+    void aRunEndsEvenIfEveryBatchOutlastsTheRetention() throws IOException {
+        assertThat(optimizeWhileVersionsExpire(100).packedFiles()).isEqualTo(4);
+        assertThat(cluster.livePaths("t")).hasSize(1);
+        assertThat(cluster.select("SELECT count(*), count(DISTINCT id) FROM t")).containsExactly("(8, 8)");
+    }
+
+    @Test
+    void aRemovalAmongExpiredChangesStands() throws IOException {
+        optimizeWhileVersionsExpire(
+                100,
+                () -> cluster.client.table("t").commit(Actions.of(List.of(), List.of(nameOf(3))), CommitOptions.NONE));
+
+        assertThat(cluster.livePaths("t")).hasSize(1);
+        assertThat(cluster.select("SELECT count(*), max(id) FROM t")).containsExactly("(6, 5)");
+    }
+
+    @Test
+    void aFileThatTookThePathOfAReadOneAmongExpiredChangesStays() throws IOException {
+        optimizeWhileVersionsExpire(100, () -> {
+            Store store = cluster.store("t");
+            byte[] other = store.read(nameOf(2));
+            assertThat(other).hasSize((int) store.size(nameOf(3)));
+            store.delete(List.of(nameOf(3)));
+            store.create(nameOf(3), ByteBuffer.wrap(other));
+            cluster.commit("t", nameOf(3), null);
+        });
+
+        assertThat(cluster.livePaths("t")).hasSize(2).contains(nameOf(3));
+        assertThat(cluster.select("SELECT count(*), max(id) FROM t")).containsExactly("(8, 5)");
     }
 
     private OptimizeReport optimizeWhileVersionsExpire(int times) throws IOException {
+        return optimizeWhileVersionsExpire(times, () -> {});
+    }
+
+    private OptimizeReport optimizeWhileVersionsExpire(int times, Runnable onceFilesAreRead) throws IOException {
         addFiles(0, 4);
         AtomicInteger looks = new AtomicInteger();
         return optimizeBehind(call -> {
             if (call.is("GET", ".*/merges") && looks.incrementAndGet() <= times) {
+                if (looks.get() == 3) {
+                    onceFilesAreRead.run();
+                }
                 cluster.commit("t", nameOf(0), null);
                 cluster.commit("t", nameOf(1), null);
                 cluster.expireAllButTheNewestVersion("t");

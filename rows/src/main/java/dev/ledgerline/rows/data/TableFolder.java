@@ -11,11 +11,16 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.rows.duck.Jobs;
 import dev.ledgerline.rows.duck.Scratch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +85,29 @@ public final class TableFolder {
         }
         Path path = Path.of(file.location(location));
         return Files.isRegularFile(path) ? path.toFile().length() : -1;
+    }
+
+    /** By path, what tells each stored file from a later one in its place. Missing files have none. */
+    public Map<String, String> stamps(List<DataFile> files) {
+        Map<String, String> stamps = new ConcurrentHashMap<>();
+        inParallel(files, file -> stampOf(file).ifPresent(stamp -> stamps.put(file.path(), stamp)));
+        return stamps;
+    }
+
+    private Optional<String> stampOf(DataFile file) {
+        if (isRemote(file)) {
+            return Optional.ofNullable(storeAt(folderOf(file)).find(file.path()))
+                    .map(found -> found.tag() + " " + found.storedMillis());
+        }
+        try {
+            BasicFileAttributes found =
+                    Files.readAttributes(Path.of(file.location(location)), BasicFileAttributes.class);
+            return Optional.of(found.fileKey() + " " + found.lastModifiedTime());
+        } catch (NoSuchFileException missing) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Cuts a list of files into parts that are small enough to fetch at once. */
@@ -181,7 +209,7 @@ public final class TableFolder {
         return isRemote(folder) ? STORES.computeIfAbsent(folder, Stores::open) : Stores.open(folder);
     }
 
-    private void inParallel(List<LocalFile> files, Consumer<LocalFile> transfer) {
+    private <T> void inParallel(List<T> files, Consumer<T> transfer) {
         IoClass io = upkeep == null ? IoClass.FOREGROUND : IoClass.UPKEEP;
         try (Jobs jobs = new Jobs(PARALLEL_TRANSFERS, QUEUED_TRANSFERS)) {
             files.forEach(file -> jobs.submit(() -> io.run(() -> transfer.accept(file))));

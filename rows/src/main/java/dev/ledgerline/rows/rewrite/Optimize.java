@@ -46,7 +46,7 @@ public final class Optimize {
         for (int fruitless = 0; ; read = table.describe()) {
             long packed = run.done.packedFiles();
             try {
-                run.pack(table, read, where, targetBytes, author);
+                run.pack(table, read, where, targetBytes, author, fruitless > 0);
                 return run.done;
             } catch (LedgerlineException e) {
                 // What others have done since that version is no longer known, so the plan is made anew.
@@ -58,23 +58,27 @@ public final class Optimize {
         }
     }
 
+    /** @param outlastsRetention whether a batch has done so, which makes it worth a request for each file to watch them */
     private void pack(
             TableClient table,
             TableInfo read,
             @Nullable String where,
             @Nullable Long targetBytes,
-            @Nullable String author) {
+            @Nullable String author,
+            boolean outlastsRetention) {
         UpkeepSettings upkeep = read.definition().upkeep();
         long fileBytes = Math.min(MOST_TARGET_BYTES, targetBytes == null ? upkeep.targetFileBytes() : targetBytes);
         long binBytes = upkeep.clusterBy().isEmpty()
                 ? fileBytes
                 : PackingPolicy.FILES_PER_SORT * Math.max(fileBytes, DEFAULT_TARGET_BYTES);
+        TableFolder folder = new TableFolder(read.location());
         Packing packing = new Packing(
                 table,
                 read,
                 read.version(),
-                new TableFolder(read.location()),
-                new Packing.Settings(fileBytes, author, Engine::open, Set.of(), false));
+                folder,
+                new Packing.Settings(fileBytes, author, Engine::open, Set.of(), false),
+                outlastsRetention ? new BatchWatch(table, folder, where) : null);
         PlanRequest request = PlanRequest.where(where).at(At.version(read.version()));
         try (Engine engine = Engine.open();
                 Plan plan = table.plan(

@@ -49,8 +49,8 @@ public final class PackTask {
         Packing.Settings settings = new Packing.Settings(
                 input.fileBytes(), AUTHOR, PackTask::openEngine, Set.copyOf(input.longMerges()), true);
         TableFolder folder = TableFolder.forUpkeep(info.location(), resources);
-        PackTask task =
-                new PackTask(new Packing(table.withDeletionVectors(), info, input.readVersion(), folder, settings));
+        PackTask task = new PackTask(
+                new Packing(table.withDeletionVectors(), info, input.readVersion(), folder, settings, null));
         ImportedFiles imported = ImportedFiles.of(info.definition(), info.location());
         task.pack(input.files().stream()
                 .map(file -> new DataFile(

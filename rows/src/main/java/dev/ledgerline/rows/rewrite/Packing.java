@@ -77,7 +77,13 @@ final class Packing {
     record Left(List<String> contested, List<String> irreducible) {}
 
     /** @param readVersion one at which the files of all batches are live */
-    Packing(TableClient table, TableInfo read, long readVersion, TableFolder folder, Settings settings) {
+    Packing(
+            TableClient table,
+            TableInfo read,
+            long readVersion,
+            TableFolder folder,
+            Settings settings,
+            @Nullable BatchWatch watch) {
         this.table = table;
         this.read = read;
         this.settings = settings;
@@ -86,7 +92,7 @@ final class Packing {
         this.longMerges = new HashSet<>(settings.longMerges);
         this.version = readVersion;
         this.planned = new PlannedFiles(table);
-        this.taken = new TakenFiles(table, readVersion);
+        this.taken = new TakenFiles(table, readVersion, watch);
     }
 
     OptimizeReport report() {
@@ -94,6 +100,7 @@ final class Packing {
     }
 
     Left packBatch(List<DataFile> batch) {
+        taken.beginBatch();
         pieces.clear();
         contested.clear();
         irreducible.clear();

@@ -1,6 +1,8 @@
 package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.ChangeListener;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -20,21 +23,54 @@ final class TakenFiles implements ChangeListener {
     private final TableClient table;
     private final RoaringBitmap hashes = new RoaringBitmap();
     private final Map<String, DataFile> marked = new HashMap<>();
+    private final @Nullable BatchWatch watch;
+    private boolean hasMissedChanges;
     private long version;
     private long ownVersion = -1;
     private boolean isOwnCommit;
 
-    TakenFiles(TableClient table, long version) {
+    /** @param watch stands in for changes that have expired. Without one, those are a failure */
+    TakenFiles(TableClient table, long version, @Nullable BatchWatch watch) {
+        this.watch = watch;
         this.table = table;
         this.version = version;
     }
 
+    void beginBatch() {
+        if (watch != null) {
+            watch.clear();
+        }
+    }
+
     /** The files that nobody else has touched, up to the newest version. */
     List<DataFile> without(List<DataFile> files) {
-        version = table.changes(version, null, Duration.ZERO, this);
+        catchUp(files);
         return files.stream()
                 .filter(file -> !hashes.contains(file.path().hashCode()) && hasOnlyLostRows(file))
                 .toList();
+    }
+
+    private void catchUp(List<DataFile> files) {
+        if (watch != null && watch.include(files) && hasMissedChanges) {
+            goOnFrom(watch.look());
+            return;
+        }
+        try {
+            version = table.changes(version, null, Duration.ZERO, this);
+        } catch (LedgerlineException e) {
+            if (watch == null || e.code() != ErrorCode.VERSION_EXPIRED) {
+                throw e;
+            }
+            hasMissedChanges = true;
+            goOnFrom(watch.look());
+        }
+    }
+
+    private void goOnFrom(BatchWatch.Look look) {
+        version = look.version();
+        marked.clear();
+        marked.putAll(look.live());
+        look.gone().forEach(path -> hashes.add(path.hashCode()));
     }
 
     private boolean hasOnlyLostRows(DataFile file) {
