@@ -11,7 +11,7 @@ Partly fixed. Listed as J15. Breaks K2 and K4.
 **Fix.** The row commands test Parquet's page checksums, which parquet-java writes by default and DuckDB ignores. They refuse one of Ledgerline's files whose size is not the committed one. Python did both.
 
 **Still open.** Files without any checksum, as pyarrow and DuckDB write them; a swapped file of the same size, or of another writer; and Iceberg's and Delta's readers, which open files themselves.
-A checksum in each entry, as the review suggests, was not tried. It would cover registered files and swaps, but a plain commit or an import reads no file, and so has no sum to record. Another writer's false size cannot be told from a swap, and reads rightly today.
+A sum in the file's name [would refuse a documented use](../data-checksums.md#where-the-sum-lives). One in each entry, as the review suggests, was not tried. It would cover registered files and swaps, but a plain commit or an import reads no file, and so has no sum to record. Another writer's false size cannot be told from a swap, and reads rightly today.
 
 **Test.** `DamagedFilesTest.anotherWritersPageChecksumsAreTested` and `anotherOfTheTablesFilesInAFilesPlaceIsRefused`. `aDamagedFileWithoutAnyChecksumIsRefused` is expected to fail.
 

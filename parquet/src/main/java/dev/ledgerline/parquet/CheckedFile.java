@@ -67,11 +67,16 @@ public final class CheckedFile {
     /** Tests a table's file. One that Ledgerline wrote was committed with its true size, which is 0 if unknown. */
     public static void requireWhole(Path path, String name, long committedBytes) {
         long bytes = path.toFile().length();
-        if (!testsOwnChecksums(path, name)) {
-            PageChecksums.requireMatch(path, name);
-        } else if (committedBytes > 0 && bytes != committedBytes) {
+        boolean isOwn = testsOwnChecksums(path, name);
+        if (committedBytes > 0 && bytes != committedBytes && (isOwn || hasLostItsEnd(path, name))) {
             throw Checksums.damaged(name, "it has " + bytes + " bytes, but was committed with " + committedBytes);
+        } else if (!isOwn) {
+            PageChecksums.requireMatch(path, name);
         }
+    }
+
+    private static boolean hasLostItsEnd(Path path, String name) {
+        return FileBytes.reading(path, name, file -> Trailer.footerStart(file.tail(Trailer.BYTES), file.size()) < 0);
     }
 
     /** Tests all of a file on this machine, by Ledgerline's checksums or else by those of its pages. */

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
@@ -122,6 +123,15 @@ class DamagedFilesTest {
         Files.write(onlyFile(), Files.readAllBytes(first));
 
         assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("but was committed with");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aFileThatIsCutShortIsDamaged(int keptBytes) throws IOException {
+        start(new TestCluster(folder));
+        Files.write(onlyFile(), Arrays.copyOf(Files.readAllBytes(onlyFile()), keptBytes));
+
+        assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("is damaged: it has " + keptBytes);
     }
 
     @Test
