@@ -1,23 +1,29 @@
 # A merge's commit without a key landed after its `conflict` for a missing result
 
-Fixed. Broke C19.
+Fixed for the copies that coordinators make or hold. Open for one that a coordinator first takes up after the last result. Breaks C19.
 
 **Found by** a review of the promises, which had excused it.
 
-**How it showed.** A follower passed the commit on, and got `conflict`. Its call arrived again after the last result, and landed. So did a copy that the network delivered late.
+**How it showed.** A follower passed the commit on, and got `conflict`. Its call arrived again after the last result, and landed. So did a call that was held up
+between coordinators while the client's repeat was refused elsewhere.
 
-**Cause.** `conflict` tells a writer that it may delete its files. But the log cannot keep this refusal, since the rightful next try has the same bytes.
+**Cause.** The log cannot keep that refusal, since the rightful next try has the same bytes.
 
-**Fix.** The coordinator that receives such a request looks for missing results itself, and passes it on only once all exist. Until then it answers 409 `unfinished`, which is no outcome.
-A late copy of that request still commits the merge, as a repeat does. The reply says so, and that the merge must be abandoned before its files are deleted.
-With a key, the answer is still `conflict`, and lasts.
+**Fix.** The coordinator that receives such a request looks for missing results itself, and passes it on only once all exist. Every conflict that the sequencer gives now lasts.
+
+**Still open.** The API promises 409 `conflict` while a result is missing, and a version for the same request afterwards. A copy that the network delivers late, or that
+waits in a paused coordinator's queue, is that same request: the server gets the same bytes in the same order in both cases, so it cannot answer them differently.
+Ledgerline's clients send a key. Others should too, or abandon the merge before they delete its files.
 
 **Rejected.**
 
 - Keeping the refusal, or demanding a key, stops every program that asks until the results are in.
+- Another code, `unfinished`, was built in dcb58197 and undone. It made the promise true only in name: the copy still landed, and programs that wait for the documented `conflict` broke.
 - Logging each early refusal, and refusing all requests that arrived before it, breaks workers that each commit after their own result: the last could be refused for another's early try.
 
-**Test.** `OneOutcomeTest.anEarlyCommitOfAMergeLeavesNoCallThatCouldLandLater` and `aCommitOfAMergeIsToldConflictOnlyIfNoLateCopyCanLand`.
-The second replaces an expected failure which demanded that the same bytes be refused after the last result, and so contradicted the first.
+**Second reading.** An independent model tester agrees that no server can stop the copy while the API takes commits without a key. The promise itself could be kept, by demanding
+a key or by another code for this refusal. So the bug stays open for the sake of existing programs, not because no fix exists.
 
-**Cost.** A new code, which a program meets only if it commits early without a key. The status is unchanged. One more listing for a commit without a key that goes straight to the sequencer.
+**Test.** `OneOutcomeTest.anEarlyCommitOfAMergeLeavesNoCallThatCouldLandLater`. `norDoesACopyThatReachesItsCoordinatorAfterTheLastResult` is expected to fail.
+
+**Cost.** One more listing for a commit without a key that goes straight to the sequencer.

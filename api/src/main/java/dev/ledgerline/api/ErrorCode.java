@@ -9,8 +9,6 @@ public enum ErrorCode {
     FORBIDDEN(403),
     NOT_FOUND(404),
     CONFLICT(409),
-    /** A merge's commit without a key came before the last result. That is no outcome: any copy of it may land later. */
-    UNFINISHED(409),
     VERSION_EXPIRED(410),
     TOO_LARGE(413),
     CORRUPT(500),

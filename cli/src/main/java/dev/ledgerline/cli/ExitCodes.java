@@ -23,7 +23,7 @@ final class ExitCodes {
             case BAD_REQUEST, TOO_LARGE -> USAGE;
             case NOT_FOUND, VERSION_EXPIRED -> 3;
             case CONFLICT -> 4;
-            case BUSY, UNFINISHED, SPILL_CAP_EXCEEDED -> 5;
+            case BUSY, SPILL_CAP_EXCEEDED -> 5;
             case OUTCOME_UNKNOWN -> 6;
             case UNAUTHORIZED, FORBIDDEN -> 7;
         };

@@ -175,7 +175,7 @@ class RoutesTest {
         String merge = table + "/merges/" + opened.get("id").asText();
 
         for (int task = 0; task < 3; task++) {
-            served.send("POST " + merge + "/commit", "").problem(409, "unfinished");
+            served.send("POST " + merge + "/commit", "").problem(409, "conflict");
             String result = served.get(merge + "/tasks/" + task).paths().stream()
                     .map(Served::remove)
                     .collect(Collectors.joining());

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.merge;
 
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.log.Claim;
@@ -80,14 +79,11 @@ public final class Results {
         }
     }
 
-    /** Throws {@code unfinished} if the merge is open and lacks a result. Cleanup takes those of a merge that has ended. */
+    /** Throws {@code conflict} if the merge is open and lacks a result. Cleanup takes those of a merge that has ended. */
     public void requireAll(Entry.MergeOpened merge) {
         List<Integer> missing = new MergeObjects(storage, merge.id()).missingTasks(merge.tasks());
         if (!missing.isEmpty() && table.current().merge(merge.id()).isPresent()) {
-            throw new LedgerlineException(
-                    ErrorCode.UNFINISHED,
-                    unfinished(merge, missing).detail()
-                            + " Any copy of this request commits the merge once they are in, so abandon it before you delete its files.");
+            throw unfinished(merge, missing);
         }
     }
 

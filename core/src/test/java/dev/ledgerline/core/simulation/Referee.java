@@ -18,8 +18,8 @@ import java.util.function.LongSupplier;
 
 /** Tells every promise of every step and answer. Answers are judged as they are given, even if no client hears them. */
 final class Referee {
-    static final Set<ErrorCode> WROTE_NOTHING = Set.of(
-            ErrorCode.BUSY, ErrorCode.CONFLICT, ErrorCode.UNFINISHED, ErrorCode.NOT_FOUND, ErrorCode.VERSION_EXPIRED);
+    static final Set<ErrorCode> WROTE_NOTHING =
+            Set.of(ErrorCode.BUSY, ErrorCode.CONFLICT, ErrorCode.NOT_FOUND, ErrorCode.VERSION_EXPIRED);
 
     private final World world;
     private final Truth truth;

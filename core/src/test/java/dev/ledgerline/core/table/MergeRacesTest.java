@@ -90,7 +90,7 @@ class MergeRacesTest {
     @Test
     void aHandleCountsOnlyOnceItIsHandedIn() {
         Runnable checkedFirst = prepare(other.stored(Edit.remove("file-2")));
-        assertRefused(ErrorCode.UNFINISHED, () -> other.table().merges().commit(merge));
+        assertRefused(ErrorCode.CONFLICT, () -> other.table().merges().commit(merge));
 
         prepare(other.stored(RESULT)).run();
         checkedFirst.run();

@@ -105,7 +105,7 @@ class MergeRulesTest {
     @Test
     void theFirstResultCountsAndARepeatedCommitGivesTheSameVersion() {
         String id = readyToCommit(MergeRequest.of(PLANNED, 2));
-        assertRefused(ErrorCode.UNFINISHED, () -> merges().commit(id));
+        assertRefused(ErrorCode.CONFLICT, () -> merges().commit(id));
         assertThat(merges().get(id).missingTasks()).containsExactly(1);
         handIn(id, 1, new Edit(Map.of(), Set.of()));
         handIn(id, 0, Edit.remove("b"));

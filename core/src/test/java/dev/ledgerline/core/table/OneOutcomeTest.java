@@ -326,7 +326,7 @@ class OneOutcomeTest {
         sequencer.commit(Edit.remove("file-1"));
         String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, KEYED));
-        assertRefused(ErrorCode.UNFINISHED, () -> merges.commit(merge)).hasMessageContaining("no result yet");
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("no result yet");
         follower.handIn(merge, 0, Edit.remove("file-1"));
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("not live");
         sequencer.table().restore(2, CommitOptions.NONE);
@@ -347,12 +347,12 @@ class OneOutcomeTest {
             calls.add(delivery);
             if (repeatedElsewhere) {
                 assertRefused(
-                        ErrorCode.UNFINISHED, () -> sequencer.table().merges().commit(merge));
+                        ErrorCode.CONFLICT, () -> sequencer.table().merges().commit(merge));
                 sequencer.handIn(merge, 0, Edit.add("merged", 1));
             }
             return delivery.arrive();
         };
-        assertRefused(ErrorCode.UNFINISHED, () -> follower.table().merges().commit(merge));
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().merges().commit(merge));
         follower.link = Cluster.Delivery::arrive;
         sequencer.handIn(merge, 0, Edit.add("merged", 1));
 
@@ -363,17 +363,19 @@ class OneOutcomeTest {
     }
 
     @Test
-    void aCommitOfAMergeIsToldConflictOnlyIfNoLateCopyCanLand() {
+    @KnownBug(value = "early-merge-commit-landed-later", failsWith = "the version after the copy of a refused commit")
+    void norDoesACopyThatReachesItsCoordinatorAfterTheLastResult() {
         String merge = sequencer.table().merges().open(MERGE).id();
-        ThrowingCallable keyed = () -> follower.table().merges().commit(merge, KEYED);
-        assertRefused(ErrorCode.CONFLICT, keyed);
-        assertRefused(ErrorCode.UNFINISHED, () -> follower.table().merges().commit(merge))
-                .hasMessageContaining("abandon it before");
+        ThrowingCallable request = () -> follower.table().merges().commit(merge);
+        assertRefused(ErrorCode.CONFLICT, request);
         sequencer.handIn(merge, 0, Edit.add("merged", 1));
 
-        assertRefused(ErrorCode.CONFLICT, keyed).hasMessageContaining("no result yet");
-        assertThat(sequencer.version()).isEqualTo(2);
-        assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
+        Throwable refusal = catchThrowable(request);
+
+        assertThat(sequencer.version())
+                .as("the version after the copy of a refused commit")
+                .isEqualTo(2);
+        assertThat(refusal).hasMessageContaining("no result yet");
     }
 
     @Test
