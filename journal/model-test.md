@@ -14,7 +14,7 @@ Each table had 50 changes. The machine was overloaded, so the runs are short for
 | 70efe6d1, without `query`, Trino and Delta on Spark | 2 to 7 | 2,592 | 98 were wrong or failed: 72 in delta-rs, 22 in Polars and 4 in PyIceberg. Among them were rows too many and too few from exports |
 | Format 4, before the fixes below | 1 and 2 | 770 | 8: [Polars' null partitions](bugs/polars-lets-null-partitions-through.md), a day of 1582, and filters that an engine cannot state |
 | The same, without `query` and Delta on Spark | 3 to 7 | 2,778 | 70: an announced refusal that the test misread, Polars' null partitions, and [PyIceberg's wider decimal](bugs/pyiceberg-fails-on-a-wider-decimal.md). A first try found [Trino's infinity](bugs/trino-misses-a-reals-infinity.md) |
-| 36b49346, every reader, half an hour | 101 to 105 | 2,318 | 4: [zeros in lists](bugs/other-engines-own-filters.md) twice, that decimal, and an announced refusal |
+| 36b49346, every reader, half an hour | 101 to 105 | 2,318 | 4: [zeros in lists](bugs/delta-readers-own-filters.md) twice, that decimal, and an announced refusal |
 | 1e27e48e, every reader, half an hour | 201 to 204 | 2,064 | 1: delta-rs gave 0.0 for `d > -0.0`, [as it does without any table](bugs/delta-readers-own-filters.md). It is now judged by that order, also in the lists that were left out |
 | The same, while the test was widened | 300 to 303 | not kept | Only the test's own faults: a wrong parameter, a file without its partition column, a Trino that ended at a refusal, and the refusals below |
 | The same, widened, without Trino, 22 minutes | 301 to 303 | 4,576 | none |

@@ -68,55 +68,45 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 
 The [known issues](../../README.md#known-issues) say what is left of each.
 
-- [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
-- [A rename lost a batch of Kafka Connect's records](rename-lost-a-kafka-connect-batch.md)
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
 - [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md)
-- [A checkpoint that was set back across an upgrade dropped a batch](spark-set-back-across-an-upgrade.md)
 - [A merge's commit without a key landed after its `conflict` for a missing result](early-merge-commit-landed-later.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
 - [A path that format 1 vacuumed can be added without its file](path-vacuumed-in-format-1.md)
-- [A table that an old command has just imported can lose its name](late-table-lost-its-name.md)
 - [A copy of a table that an old command is just creating is served](copy-of-a-new-old-table.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
-- [Commands rounded a literal that was not itself an operand](literals-rounded-out-of-sight.md)
-- [A number with an exponent misses its float as a query's column](exponent-in-a-joined-query.md)
-- [PyIceberg misses the NaN rows of pyarrow's files](pyiceberg-misses-hidden-nans.md)
-- [Other engines' filters miss zeros, and a day of 1582](other-engines-own-filters.md)
+- [Delta's readers tell the zeros apart, and Spark's filters miss ten days of 1582](delta-readers-own-filters.md)
 - [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
-- [`append` took rows for titles, and a last null for padding](rows-taken-for-titles-and-padding.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
 - [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
 - [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
 - [False statistics or keys hide rows](false-statistics-hide-rows.md)
 - [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
-- [A coordinator of 256 MiB overflowed once after a huge scattered removal](heap-after-a-scattered-removal.md)
+- [Every thread held its own copy of a large slot](heap-after-a-scattered-removal.md)
 - [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md)
 - [Commits backed up without recovering at 600M files](commits-backed-up-at-600m-files.md)
 - [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
+- [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
-- [`optimize` failed if it outlasted the retention](optimize-outlasted-the-retention.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
 - [Spark committed a map with a key twice](map-with-a-key-twice.md)
-- [In a versioned bucket, Python's appends leave versions of their notes](python-left-versions-of-its-notes.md)
 - [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md)
 - [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md)
 - [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md)
 - [Roots that a successor owed were left out](roots-owed-by-a-successor.md)
 - [A command that may not write gets `busy` amid an unfinished takeover](read-only-command-amid-a-takeover.md)
+- [A rename lost a batch of Kafka Connect's records](rename-lost-a-kafka-connect-batch.md)
 - [Iceberg for Java fails on NaN partitions and on lists from mapped Delta tables](iceberg-nan-partitions-and-mapped-lists.md)
 - [PyIceberg fails on a file with a column that the table lacks](pyiceberg-extra-column.md)
 - [PyIceberg's `LIKE` fails on a categorical column](pyiceberg-like-on-categoricals.md)
 - [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md)
-- [PyIceberg fails on a decimal with more digits than an older file has](pyiceberg-fails-on-a-wider-decimal.md)
 - [PyIceberg took a null list of structs for an empty one](pyiceberg-null-lists.md)
-- [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md)
 - [Delta's readers missed rows of a widened decimal, or failed on it](export-narrower-types.md)
 
 ## Leads
@@ -132,13 +122,22 @@ None of these has a test. They come on top of the known issues that have no link
 | Log | With 1,200 clients on 1,200 tables at 256 MiB, on an overloaded machine, over 90% got `busy`. A repeated full checkpoint got no answer in 90 s after store faults | Seen once |
 | Memory | A huge restore may overflow a heap of 256 MiB. Three restores of 4M in 60M files held | Read |
 | Cache | A coordinator does not read a data file again if its local disk damages a block that has just arrived | Read |
-| Vacuum | A Spark task that is paused for a day can leave files that vacuum never takes. A killed import leaves its links, and a repeated one links only live files | Read |
+| Vacuum | A Spark task that is paused for a day can leave files that vacuum never takes. A killed import leaves its links and copies | Read |
 | Commits | `verify` does not report that lasting keys were lost beyond repair | Seen |
-| Iceberg | PyIceberg is needlessly refused `x != -3000000000 AND x IS NOT NULL` on a widened column | Seen |
+| Commits | An undated conflict is kept for good by its key and counts of actions, so a later commit with that key could get it | Read |
+| Commits | A commit of format 1 or 2 with a private field `keys` gets `bad_request` when it is repeated after the upgrade | Seen |
+| Log | Under a clock that skipped hours, a coordinator stopped unasked, nine idle merges outlived their hour, and a sound table's run was logged as missing | Seen once each |
+| Vacuum | On versioned MinIO, the dead file `U+FFFD/z` was reported as deleted, and stayed. Names that end in `__XLDIR__` stay too | Seen |
+| Backup | A path of 1,009 bytes was backed up to S3, but was too long to recover there. A committed `.ledgerline-tmp-1` fails a backup to S3 | Seen once |
+| Backup | `--discard` refuses the right id if the catalog's record has none | Read |
+| Security | A chain that ends with two authorities is refused. The line `write TOKEN#note` revokes that token | Seen once; read |
+| Spark | `REPLACE WHERE p = 1` takes rows with `p = 2`. `DELETE` through a view of a cached frame gives Spark's `INTERNAL_ERROR` | Seen |
+| Spark | If an overwrite reads one fresh copy of its target, its other sources may go unguarded | Read |
+| Engines | Trino refused an `int` column that DuckDB wrote as Parquet V2. PyIceberg fails to append a NaN partition value | Seen |
 | Commits | Keys that are kept for good grow without bound | Read |
 | Commits | A fresh position got `stale` just after a recovery | Seen once |
 | Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
-| Delta | Kernel reads an exported partition of 1582-10-10 as 10-20, and prunes a file for `= -0.0`. A followed compaction can bring in a column of nulls that `verify --data` later objects to | Seen |
+| Delta | delta-rs's Arrow reader fails on an export whose list holds a null struct with a `NOT NULL` field. A followed compaction can bring in a column of nulls that `verify --data` later objects to | Seen |
 
 ## Fixed with format 4
 
@@ -148,10 +147,13 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [`--newest-by __v` took the table's column `v`](newest-by-took-a-similar-column.md)
 - [`--newest-by` ordered times by their letters](newest-by-ordered-times-as-text.md)
 - [`--total-rows skip` dropped a row of data, and kept the total](data-row-was-skipped-as-a-total.md)
+- [`append` took rows for titles, and a last null for padding](rows-taken-for-titles-and-padding.md)
 - [`backup --check` left earlier backups damaged](check-left-earlier-backups-damaged.md)
+- [`backup` called the file of a name's next table damaged](backup-called-the-next-tables-file-damaged.md)
 - [`backup` succeeded without any data file](backup-succeeded-without-data.md)
 - [`changes --rows --follow` stopped at the first deletion vector](follower-stopped-at-a-vector.md)
 - [`explain` left key sets out, and miscounted the live files](explain-left-key-sets-out.md)
+- [`optimize` failed if it outlasted the retention](optimize-outlasted-the-retention.md)
 - [`query` missed the NaN of a local Parquet file](query-missed-nan-in-a-local-file.md)
 - [`recover` accepted a copy whose catalog knew of later commits](recover-ignored-the-milestone.md)
 - [`recover` did not find the last table that was dropped](first-table-was-a-rival-of-the-last.md)
@@ -175,23 +177,27 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A blank second line made a new table's only name a title](blank-line-made-a-name-a-title.md)
 - [A busy table's commits waited for memory that three idle ones had](busy-table-waited-for-room-of-idle-ones.md)
 - [A cached table gave a dropped column's values](spark-cache-outlived-changed-columns.md)
+- [A checkpoint that was set back across an upgrade dropped a batch](spark-set-back-across-an-upgrade.md)
 - [A clock that was put right between two starts ended retention early](clock-set-between-two-starts.md)
 - [A command whose merge was abandoned exited as for bad usage](abandoned-merge-was-bad-usage.md)
 - [A commit got a false `corrupt` when cleanup passed it](repeat-met-cleanup.md)
 - [A commit that only took rows away could pass for harmless](remove-passed-as-rearrangement.md)
 - [A commit was acknowledged although the local disk had damaged its run](damaged-spill-was-uploaded.md)
+- [A commit was acknowledged with the bytes of an old local directory](replaced-spill-was-uploaded.md)
 - [A condition could not name a column with a line break](conditions-took-no-name-with-a-line-break.md)
 - [A conditional drop that lost a race got `busy` for good](conditional-drop-was-busy-for-good.md)
 - [A coordinator never became ready](coordinator-never-became-ready.md)
 - [A coordinator that had just started answered nothing for seconds](restarted-coordinator-answered-in-turn.md)
 - [A coordinator that was cut off from its peers took the table back](cut-off-coordinator-took-the-table-back.md)
 - [A copy that was held up past `keyRetention` was applied twice](copy-older-than-its-key.md)
+- [A create of a free name got `conflict` during the migration](create-lost-to-the-migration.md)
 - [A create or rename got a lasting `conflict` for a free name](free-name-gets-conflict.md)
 - [A create or rename was refused because another table had ended](another-tables-end-refused-a-create.md)
 - [A damaged manifest list ended the coordinator](damaged-manifest-ended-the-coordinator.md)
 - [A damaged spill gave an index that hid a file](damaged-spill-gave-a-wrong-index.md)
 - [A damaged spill was blamed on the store](damaged-spill-was-blamed-on-the-store.md)
 - [A data file that rotted replaced its sound copy in later backups](rot-replaced-a-sound-copy.md)
+- [A data file that was cut short was called a bad request](cut-data-file-was-a-bad-request.md)
 - [A data row became a new table's header](data-row-became-the-header.md)
 - [A date format guessed zones and centuries, and dropped hours](date-format-guesses.md)
 - [A delete of format 3's vacuum took a new file after the upgrade](old-delete-landed-after-the-upgrade.md)
@@ -204,6 +210,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A follower served less than another had, after a slot in flight was lost](follower-went-behind-a-served-slot.md)
 - [A follower that had replayed around damage let an old commit land twice](follower-missed-forgotten-keys.md)
 - [A forwarded commit landed after its answer](forwarded-call-landed-twice.md)
+- [A handle whose vectors were joined was not known to be used](amended-handle-served-twice.md)
 - [A job that loaded one partition was refused after a hundred rounds](spark-refused-the-hundredth-load.md)
 - [A key set missed files on the other side of a widening](key-set-across-a-widening.md)
 - [A key set on a binary or long partition value planned other partitions](key-set-planned-other-partitions.md)
@@ -215,6 +222,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A late delete could take a backup's mended run](late-delete-took-a-mended-run.md)
 - [A listing missed the floor, and a sound table was stopped](listing-missed-the-floor.md)
 - [A marker that came back gave two commits one version](marker-that-came-back.md)
+- [A merge by a key set opened again, with its old results](merge-by-a-key-set-opened-again.md)
 - [A merge committed a file of an earlier table's folder](merge-took-a-file-of-the-former-folder.md)
 - [A merge could have a worker read a file outside the table's folder](worker-read-a-source-outside-the-table.md)
 - [A merge on a struct's field showed as a delete and an insert](spark-merge-on-a-struct-field-was-no-update.md)
@@ -226,6 +234,8 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A new table's only column was taken for a title](only-column-taken-for-a-title.md)
 - [A number became a float although it also met a wider column](float-spelling-spoiled-a-wider-column.md)
 - [A number with an exponent missed its float](exponent-missed-its-float.md)
+- [A number with an exponent missed its float as a query's column](exponent-in-a-joined-query.md)
+- [A recovered table skipped two more versions after it was served](recovered-table-skipped-again.md)
 - [A recovery that an earlier release had prepared dropped commits](old-unpublished-recovery-dropped-commits.md)
 - [A recovery under a renamed table's name lost Kafka Connect's records](recovery-took-a-sinks-name.md)
 - [A refusal had Iceberg's writers delete committed files](iceberg-refusal-deleted-committed-files.md)
@@ -236,6 +246,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A repeat was refused after a change of columns](repeat-after-added-column.md)
 - [A repeated `recover` dropped commits if only one run went by number](recover-by-number-was-no-repeat.md)
 - [A repeated `recover` kept a damaged file of an earlier attempt](recover-kept-a-stale-copy.md)
+- [A repeated `recover` published a copy of the wrong size](recover-kept-a-short-copy.md)
 - [A repeated `restore` command reported `version_expired`](repeated-restore-command-said-expired.md)
 - [A second import undid the table's own commits](import-went-by-a-label.md)
 - [A second rename turned a refused file's values into nulls](second-rename-turned-a-refusal-into-nulls.md)
@@ -244,9 +255,13 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A small handle served more than once](small-handle-serves-twice.md)
 - [A sound fence was logged as damaged](sound-fence-was-logged-as-damaged.md)
 - [A Spark overwrite from a variable or an observation removed an append](spark-variables-and-observations-lost-an-append.md)
+- [A Spark overwrite from the table's own feed removed an append](spark-overwrite-from-its-own-feed.md)
 - [A Spark stream through Iceberg overwrote a committed file](iceberg-stream-overwrote-a-committed-file.md)
+- [A Spark upsert from three kinds of copy brought a deleted row back](spark-lost-track-of-copies.md)
+- [A spill that was cut short was blamed on the store](short-spill-was-blamed-on-the-store.md)
 - [A stated title became a new table's header](stated-title-became-the-header.md)
 - [A stream took restored rows for new ones](spark-stream-took-revived-rows-for-new.md)
+- [A table that an old command had just imported could lose its name](late-table-lost-its-name.md)
 - [A table that format 1 or 2 had dropped was recovered empty](old-dropped-table-recovered-empty.md)
 - [A table that was damaged at the upgrade could later vanish unnoticed](table-damaged-at-the-upgrade-could-vanish.md)
 - [A table with columns of its own could not follow a compaction](own-columns-stopped-a-followed-compaction.md)
@@ -255,6 +270,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A typo in the token file kept a removed token valid](typo-kept-a-removed-token-valid.md)
 - [A vector revived a file that had been rewritten since its read](vector-revived-a-rewritten-file.md)
 - [A worker ended without a message](worker-ended-without-a-message.md)
+- [A write that is remembered for good was refused while its key was in use again](reused-key-hid-a-lasting-one.md)
 - [A writer that was paused for a day left files that vacuum never took](paused-writer-left-unnoted-files.md)
 - [After `recover`, a merge's repeated opening was told to take a new key](merge-key-after-recover.md)
 - [After a drop, a removed file was appended with swapped columns](removed-file-appended-with-swapped-columns.md)
@@ -265,26 +281,34 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [An emptied staging table stopped every later merge from it](spark-took-an-emptied-table-for-a-copy.md)
 - [An expired key set was called `corrupt`](expired-key-set-was-called-corrupt.md)
 - [An export's readers missed the NaN rows of pyarrow's files](export-missed-hidden-nans.md)
+- [An Iceberg append of empty lists was refused for a type that fits](iceberg-refused-shorts-in-empty-lists.md)
+- [An Iceberg partition value out of range gave an internal error](iceberg-partition-out-of-range.md)
 - [An import by a command of format 2 was confirmed after the upgrade, but not served](old-import-after-the-migration.md)
+- [An import that Delta's log made fail secured no earlier file](refused-import-linked-nothing.md)
 - [An import trusted an empty or rewritten log file](import-trusted-log-files.md)
+- [An imported file could be added after vacuum had deleted its last link](vacuumed-spare-was-added-again.md)
 - [An imported partition in the repeated hour was an hour early](import-repeated-hour.md)
 - [An overtaken import reported a version with later rows](overtaken-import.md)
 - [Backups kept a file's damaged copy after the file was mended](backups-kept-a-file-that-was-mended.md)
 - [Commands changed a literal to fit its type](literals-lost-offsets-and-digits.md)
+- [Commands rounded a literal that was not itself an operand](literals-rounded-out-of-sight.md)
 - [Commits that each fit under the spill cap got `spill_cap_exceeded` together](commits-that-fit-the-spill-cap-got-507.md)
 - [Commits waited for other coordinators' empty disks](commits-waited-for-empty-disks.md)
 - [Copies of a refused drop or rename got two answers](refused-copies-got-two-answers.md)
 - [Counting small files outgrew the heap](packing-census-outgrew-the-heap.md)
 - [Damage to a run of keys let a commit land twice](damaged-keys-let-a-commit-land-twice.md)
 - [Damaged caches were blamed on the store](damaged-caches-were-blamed-on-the-store.md)
+- [Delta Kernel moved days of 1582, and pruned a file for -0.0](kernel-misread-an-exports-values.md)
 - [delta-rs filtered an export on the wrong column](export-reused-name.md)
 - [delta-rs misapplied an export's deletion vectors](export-vectors-in-delta-rs.md)
 - [Each repeat of a failed backup stored the same files again](failed-backups-copied-everything-again.md)
 - [Filters through Iceberg for Java missed NaN and zeros](iceberg-filters-missed-nan-and-zeros.md)
+- [Following Delta's compaction undid a corrected partition value](followed-compaction-undid-a-commit.md)
 - [Iceberg read old snapshots by later names](iceberg-old-snapshots-took-later-names.md)
 - [Iceberg's appends were confirmed before their files were synced](iceberg-appends-were-not-synced.md)
 - [Iceberg's numbered streams never gave way](iceberg-numbered-streams-never-gave-way.md)
 - [Idle tables' upkeep waited for a dead sequencer](upkeep-waited-for-a-dead-sequencer.md)
+- [In a versioned bucket, Python's appends left versions of their notes](python-left-versions-of-its-notes.md)
 - [Incremental reads through Iceberg gave no rows](iceberg-incremental-reads-gave-no-rows.md)
 - [Joining two deletion vectors dropped the file's keys](joined-vector-dropped-keys.md)
 - [Joins with large key sets outgrew the heap](key-set-joins-outgrew-the-heap.md)
@@ -304,19 +328,26 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [Packing empty files stopped streams](packing-empty-files-stopped-streams.md)
 - [Polars gave an export's null partition for filters that exclude it](polars-lets-null-partitions-through.md)
 - [Polars read deleted rows from an export](export-vector-under-an-escape.md)
+- [PyIceberg appended the rows of both zeros twice](pyiceberg-doubled-rows-of-both-zeros.md)
+- [PyIceberg fails on a decimal with more digits than an older file has](pyiceberg-fails-on-a-wider-decimal.md)
 - [PyIceberg misfiltered files that hold a number in 32 bits](pyiceberg-narrowed-literals.md)
+- [PyIceberg missed the NaN rows of pyarrow's files](pyiceberg-misses-hidden-nans.md)
 - [PyIceberg was refused for null lists that it would not have changed](pyiceberg-refused-for-harmless-null-lists.md)
 - [PyIceberg's `!=` gave the rows of files that lack the column](pyiceberg-matched-absent-columns.md)
+- [PyIceberg's lists missed zeros](pyiceberg-lists-missed-zeros.md)
 - [Python could not read a categorical inside a struct](python-failed-on-nested-categoricals.md)
+- [Python's append aborted on empty lists of maps](python-aborted-on-empty-lists-of-maps.md)
 - [Python's append changed mixed objects from pandas](python-changed-mixed-objects.md)
 - [Python's append changed NumPy values among objects](python-changed-numpy-values.md)
 - [Python's append ignored the encryption that was asked for](python-ignored-s3-encryption.md)
 - [Python's files hid their NaN from other readers](python-footers-left-nan-out.md)
 - [Python's guard of mixed objects misjudged Arrow's scalars and keys of bytes](python-guard-misjudged-scalars-and-keys.md)
+- [Readers built on Arrow gave other years for far INT96 timestamps](far-int96-timestamps.md)
 - [Registered files were confirmed before they were synced](registered-files-were-not-synced.md)
 - [Renaming a table failed an open Trino transaction](trino-transaction-lost-a-renamed-table.md)
 - [Repeating a killed `recover --replace` dropped the commits made since](repeated-recover-dropped-commits.md)
 - [Rows above a narrow header were dropped](rows-above-header-dropped.md)
+- [Rows that a Spark program took from its own copy, or from a stream, undid an append](spark-frames-from-copies-and-streams.md)
 - [Slow tables delayed a healthy table's feed](slow-tables-delayed-a-healthy-feed.md)
 - [Spark committed text that is not UTF-8](spark-wrote-text-that-is-not-utf8.md)
 - [Spark dropped a statement's options](spark-dropped-stated-options.md)
@@ -327,8 +358,10 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [Spark's DELETE from a view took other rows](spark-delete-from-a-view-took-other-rows.md)
 - [Spark's feed invented updates of rows with a NaN](spark-feed-invented-updates-of-nan.md)
 - [Spark's NOT IN skipped rows of a widened column](spark-not-in-on-a-narrower-file.md)
+- [Stale blocks in a spill passed their checksums](stale-spill-passed-its-checksums.md)
 - [The feed from the version just before a recovery gave all files as new](feed-across-a-recovery.md)
 - [The feed of rows missed a zero's sign, and Python's saw a NaN's](feed-missed-the-sign-of-zero.md)
+- [The first backup after an upgrade closed the way back](nightly-backup-closed-the-way-back.md)
 - [The folder with a dropped table's name held a live table](dropped-tables-folder-was-not-named.md)
 - [The guards on literals and on a source's order refused right uses](new-guards-refused-right-uses.md)
 - [The Iceberg catalog acknowledged what it had ignored](iceberg-ignored-parts-of-a-request.md)
@@ -338,11 +371,14 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [The repeat of a landed Iceberg append was told that nothing was written](iceberg-repeat-taken-for-a-rollback.md)
 - [Threads that shared an Iceberg catalog were refused for a lost cookie](iceberg-threads-lost-their-cookie.md)
 - [Tokens crossed the network in the clear by default](tokens-crossed-the-network-in-the-clear.md)
+- [Turning versioning on during a vacuum let a repeated delete take a live file](versioning-turned-on-amid-a-vacuum.md)
 - [Two copies of a recovery made the new table skip versions](racing-recoveries-skipped-versions.md)
 - [Two readers believed the lengths in a page's header](page-header-lengths-were-believed.md)
+- [Vacuum barred a killed import for good](vacuum-barred-a-failed-import.md)
 - [Vacuum deleted a file that only shared its path with an imported one](vacuum-took-the-namesake-of-an-imported-file.md)
 - [Vacuum deleted imported files without listing them](vacuum-took-links-unlisted.md)
 - [Vacuum never deleted what a killed `delete` left](vacuum-left-a-killed-deletes-files.md)
+- [Vacuum's own note made it delete a file that was a moment old](vacuums-own-note-took-a-new-file.md)
 - [What a killed create left failed `verify` of the next table](killed-create-failed-verify.md)
 - [While roots could not be written, the sequencer filled the store](failed-roots-filled-the-store.md)
 - [With `preserveCharVarcharTypeInfo`, Spark could not make a `VARCHAR` column](spark-refused-a-preserved-varchar.md)

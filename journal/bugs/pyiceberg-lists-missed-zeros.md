@@ -1,6 +1,6 @@
 # PyIceberg's lists missed zeros
 
-Fixed. PyIceberg's part of [other engines' filters](other-engines-own-filters.md). Breaks E11.
+Fixed. [Delta's readers](delta-readers-own-filters.md) have a like fault. Breaks E11.
 
 **Found by** the model test. The author found the second way while fixing it.
 
