@@ -21,8 +21,8 @@ Ledgerline's clients send a key. Others should too, or abandon the merge before 
 - Another code, `unfinished`, was built in dcb58197 and undone. It made the promise true only in name: the copy still landed, and programs that wait for the documented `conflict` broke.
 - Logging each early refusal, and refusing all requests that arrived before it, breaks workers that each commit after their own result: the last could be refused for another's early try.
 
-**Second reading.** An independent model tester agrees that no server can stop the copy while the API takes commits without a key. The promise itself could be kept, by demanding
-a key or by another code for this refusal. So the bug stays open for the sake of existing programs, not because no fix exists.
+**Second reading.** An independent model reviewer finds that the argument holds. The premise is the API's contract: a commit needs no key, gets 409 while a result is missing, and succeeds afterwards.
+A model tester noted that demanding a key, or another code, would keep the promise. Both change that contract, and only the key stops the copy.
 
 **Test.** `OneOutcomeTest.anEarlyCommitOfAMergeLeavesNoCallThatCouldLandLater`. `norDoesACopyThatReachesItsCoordinatorAfterTheLastResult` is expected to fail.
 

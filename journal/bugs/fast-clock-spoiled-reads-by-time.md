@@ -18,6 +18,9 @@ Fixed for every coordinator whose clock agrees with the store's. Broke R1.
 | Date a commit by the store, or by the earlier clock | Two clocks cannot tell a fast machine from a slow store, which would then spoil reads that are right today |
 | Store a second date while clocks agree | Dates would fall after the wrong one, and reads by time search them in order |
 
+**Second reading.** An independent model reviewer finds that the argument holds for a lone coordinator that disagrees with the store, on the premise that there is no third clock. It does not hold for the history: the requests are only a cost, and a copy's later dates can be ignored.
+Left to try: show a slot's cached date from the store wherever `Versions.at` goes by it, and let the other coordinators' clocks break a tie.
+
 **Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`.
 `WrongClockTest.theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock`, an expected failure, shows the future dates.
 
