@@ -13,12 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gives a record to a table that a command of format 1 or 2 has created after the {@link Migration}. A copy, which may be
- * unfinished, gets none: it has reached the store later than its log says that it was created.
+ * unfinished, gets none: it has reached the store later than its log says that it was created, or than its original.
  */
 record LateMigration(Store root, Catalog catalog, UnnamedLogs logs) {
     private static final Logger LOG = LoggerFactory.getLogger(LateMigration.class);
@@ -35,7 +36,10 @@ record LateMigration(Store root, Catalog catalog, UnnamedLogs logs) {
             TableState end = markedMillis < 0
                     ? null
                     : logs.endOf(name, Placement.inPlace(name)).orElse(null);
-            if (end == null || !end.exists() || !wasCreatedHere(name, end, markedMillis)) {
+            if (end == null
+                    || !end.exists()
+                    || !wasCreatedHere(name, end, markedMillis)
+                    || liesBesideItsOriginal(name, end)) {
                 return false;
             }
             catalog.publish(null, CatalogRecord.inPlace(name, end.id()));
@@ -54,6 +58,29 @@ record LateMigration(Store root, Catalog catalog, UnnamedLogs logs) {
         return createdMillis >= markedMillis
                 && Math.abs(arrivalMillis(placement.logFolder(root), log.nameOf(end.createdSlot())) - createdMillis)
                         <= LONGEST_WRITE_MILLIS;
+    }
+
+    private boolean liesBesideItsOriginal(String name, TableState end) {
+        String creation = logs.open(name, Placement.inPlace(name)).log().nameOf(end.createdSlot());
+        byte[] bytes = logFolderOf(name).read(creation);
+        long arrivedMillis = arrivalMillis(logFolderOf(name), creation);
+        return root.folders("").stream()
+                .filter(other -> Catalog.isName(other) && !other.equals(name))
+                .filter(other -> Arrays.equals(logFolderOf(other).read(creation), bytes))
+                .anyMatch(twin -> {
+                    long twinMillis = arrivalMillis(logFolderOf(twin), creation);
+                    return twinMillis == arrivedMillis ? isLonger(twin, end) : twinMillis < arrivedMillis;
+                });
+    }
+
+    private boolean isLonger(String name, TableState than) {
+        return logs.endOf(name, Placement.inPlace(name))
+                .filter(end -> end.slot() > than.slot())
+                .isPresent();
+    }
+
+    private Store logFolderOf(String name) {
+        return Placement.inPlace(name).logFolder(root);
     }
 
     /** A copy can keep a file's date, but not that of its inode. */

@@ -224,18 +224,29 @@ public class MigrationTest {
     }
 
     @Test
-    @KnownBug(value = "copy-of-a-new-old-table", failsWith = "the tables beside half a copy")
     void halfACopyThatBeganAsItsTableWasCreatedIsNotServed() {
+        copyHalfOfANewTable();
+
+        assertThat(start().tables()).containsExactly("plain", "reused");
+    }
+
+    @Test
+    @KnownBug(value = "copy-of-a-new-old-table", failsWith = "the tables beside half a copy")
+    void norIsOneWhoseOriginalIsElsewhere() {
+        copyHalfOfANewTable();
+        removeFolder("plain");
+
+        assertThat(start().tables()).as("the tables beside half a copy").containsExactly("reused");
+    }
+
+    private void copyHalfOfANewTable() {
         List<String> slots = store.objects().list("plain/_ledgerline/log/", "", 100);
         arriveAfterTheMigration(100);
-
         for (String slot : slots.subList(0, slots.size() - 1)) {
             store.create(
                     slot.replace("plain/", "copy/"),
                     ByteBuffer.wrap(store.objects().read(slot)));
         }
-
-        assertThat(start().tables()).as("the tables beside half a copy").containsExactly("plain", "reused");
     }
 
     /** Stores the table {@code plain} anew, so long after the date at which its log says that it was created. */
