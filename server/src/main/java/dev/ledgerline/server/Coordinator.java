@@ -89,8 +89,8 @@ public final class Coordinator implements AutoCloseable {
             return opened;
         });
 
-        readiness = own(new Readiness(ledger, peers::authorized));
         PlanSamples samples = new PlanSamples();
+        readiness = own(new Readiness(ledger, peers::authorized, samples));
         ReadinessRoutes standing = new ReadinessRoutes(ledger, readiness, samples);
         Shares shares = Shares.attach(ledger.members(), ledger.store(), resources.disk(), new HttpLenders(peers));
         watch = own(new VersionWatch(ledger, admission.reads()));

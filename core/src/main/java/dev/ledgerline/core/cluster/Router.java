@@ -185,8 +185,9 @@ public final class Router {
             return Pending.done(Reply.answering(Request.Answer.of(failover.consider(forwarded.motion())), null));
         }
         if (!head.leads(head.peek())) {
-            TableState state = head.current();
-            if (state.sequencer() != null && state.sequencer().address().equals(peers.self())) {
+            // A takeover reads the log itself.
+            TableState state = namesThisAddress(head.peek()) ? head.peek() : head.current();
+            if (namesThisAddress(state)) {
                 takeOver(state);
             }
         }
@@ -205,6 +206,10 @@ public final class Router {
         }
         return (request == null ? Pending.done(Request.Answer.of(Request.NOTHING)) : carryOut(request, leader))
                 .map(answer -> Reply.answering(answer, positions.of(head.peek())));
+    }
+
+    private boolean namesThisAddress(TableState state) {
+        return state.sequencer() != null && state.sequencer().address().equals(peers.self());
     }
 
     /** Takes the table over if what answers at the sequencer's address is not the sequencer. */

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * state. Not thread-safe.
  */
 public final class WriteOutcome {
+    private static final String OTHER_COLUMNS =
+            "The table's columns have changed since the actions were read. Nothing was written.";
+
     private final TableLog table;
     private final CommitRequest request;
     private final KeySearch key;
@@ -51,6 +54,11 @@ public final class WriteOutcome {
         table.requireSame(state, request.tableId());
         WriteOutcome outcome = new WriteOutcome(table, request);
         return Optional.ofNullable(outcome.earlierIn(state)).map(outcome::answerFrom);
+    }
+
+    /** Whether a refusal may only mean that the sender knows an older table, or older columns, than the sequencer. */
+    public static boolean mayStemFromOldDefinition(LedgerlineException refusal) {
+        return refusal.code() == ErrorCode.NOT_FOUND || refusal.detail().equals(OTHER_COLUMNS);
     }
 
     /** Whether the answer needs no look at the actions. */
@@ -96,9 +104,7 @@ public final class WriteOutcome {
         if (request.schemaId() != null
                 && request.schemaId() != draft.definition().schemaId()) {
             // No outcome yet: the sender reads the actions again.
-            throw LedgerlineException.conflict(
-                    "The table's columns have changed since the actions were read. Nothing was written.",
-                    draft.version());
+            throw LedgerlineException.conflict(OTHER_COLUMNS, draft.version());
         }
         long timeMillis = Math.max(Math.max(table.nowMillis(), preparedMillis), draft.timeMillis());
         return refusal.decide(draft, timeMillis, () -> {

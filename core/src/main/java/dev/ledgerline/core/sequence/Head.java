@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -57,9 +58,17 @@ public final class Head {
     private final AtomicLong lastSlot = new AtomicLong(-1);
 
     private final AtomicReference<@Nullable Runnable> atNextMove = new AtomicReference<>();
+    private final AtomicReference<@Nullable Proof> lastProof = new AtomicReference<>();
     private volatile long movedNanos;
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
     private volatile Predicate<Entry.Fence> outlasts = term -> false;
+
+    /** Checks of the store that began no sooner than {@code begunNanos}, and showed the state at {@code slot} to be current. */
+    private record Proof(long begunNanos, long slot) {
+        static @Nullable Proof later(@Nullable Proof one, @Nullable Proof other) {
+            return one == null || (other != null && other.begunNanos - one.begunNanos > 0) ? other : one;
+        }
+    }
 
     /** One caller's wait for a probe. */
     private static final class Probe extends Combiner.Waiter {
@@ -105,10 +114,26 @@ public final class Head {
      * proof fails, the result or failure is dropped and the work runs again, so it must tell nobody what it sees.
      */
     public <T> T ahead(Function<TableState, T> work) {
-        return ahead(work, true);
+        long begunNanos = platform.nanoTime();
+        return ahead(
+                work, true, state -> lastProof.accumulateAndGet(new Proof(begunNanos, state.slot()), Proof::later));
     }
 
-    private <T> T ahead(Function<TableState, T> work, boolean triesNextTerm) {
+    /**
+     * Like {@link #ahead}, for a read that has waited since {@code arrivedNanos}. Any proof that began after that serves it, so
+     * a backlog of reads costs the store nothing. Slots beyond the proven one were confirmed later still.
+     */
+    public <T> T aheadSince(long arrivedNanos, Function<TableState, T> work) {
+        Proof proof = lastProof.get();
+        TableState known = peek();
+        boolean isProven = proof != null
+                && proof.begunNanos - arrivedNanos > 0
+                && known.slot() >= proof.slot
+                && !check.isStopped();
+        return isProven ? work.apply(known) : ahead(work);
+    }
+
+    private <T> T ahead(Function<TableState, T> work, boolean triesNextTerm, Consumer<TableState> proven) {
         TableState known = peek();
         Entry.Fence term = known.sequencer();
         if (term != null && marker.isInForce(term) && !check.isStopped()) {
@@ -120,6 +145,7 @@ public final class Head {
                     proof.coverState();
                     Supplier<T> outcome = outcomeOf(work, likely);
                     if (Trace.get(Phase.PROOF, proof::await)) {
+                        proven.accept(likely);
                         return outcome.get();
                     }
                 }
@@ -128,12 +154,13 @@ public final class Head {
             }
         }
         if (triesNextTerm && term != null && term.marked() && Trace.get(Phase.PROOF, () -> outlasts.test(term))) {
-            return ahead(work, false);
+            return ahead(work, false, proven);
         }
         if (term != null && isOwnEndInDirectory(known)) {
             long begunBefore = proofs.begunInTurn();
             Supplier<T> outcome = outcomeOf(work, known);
             if (Trace.get(Phase.PROOF, () -> proofs.holdsInTurn(begunBefore, term, known))) {
+                proven.accept(known);
                 return outcome.get();
             }
         }
@@ -143,7 +170,16 @@ public final class Head {
             // The question tells the sequencer how far this process is about to serve.
             wordAt(found);
         }
+        proven.accept(found);
         return work.apply(found);
+    }
+
+    /** Reads the log unless that has been done. Callers that come during the first reading need no second one. */
+    public void load() {
+        probes.alone("reading the log", () -> {});
+        if (peek().slot() < 0) {
+            current();
+        }
     }
 
     /** Followers serve a directory's slots before their sequencer has confirmed them, so none may be in flight. */

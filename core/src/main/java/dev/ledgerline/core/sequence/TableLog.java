@@ -105,7 +105,7 @@ public record TableLog(
     public <T> T ahead(Function<TableState, T> work) {
         record Result<T>(TableState state, @Nullable Supplier<T> value) {}
         Position stated = pin == null ? null : pin.stated();
-        Result<T> result = head.ahead(state -> {
+        Function<TableState, Result<T>> pinned = state -> {
             String id = served(state).requireTable(name).id();
             if (pin != null) {
                 pin.check(id);
@@ -115,7 +115,9 @@ public record TableLog(
             }
             T value = work.apply(state);
             return new Result<>(state, () -> value);
-        });
+        };
+        Long arrivedNanos = pin == null ? null : pin.readArrivedNanos();
+        Result<T> result = arrivedNanos == null ? head.ahead(pinned) : head.aheadSince(arrivedNanos, pinned);
         if (result.value() == null) {
             positions().require(stated);
             return ahead(work);

@@ -15,6 +15,7 @@ public final class TablePin {
     private final AtomicReference<@Nullable String> id;
     private final AtomicReference<@Nullable Position> reached = new AtomicReference<>();
     private volatile @Nullable Long sentNanos;
+    private volatile @Nullable Long readArrivedNanos;
     private volatile @Nullable Position stated;
     private volatile boolean isUndated;
 
@@ -50,6 +51,15 @@ public final class TablePin {
 
     public void setSentNanos(long nanos) {
         sentNanos = nanos;
+    }
+
+    /** When all of a request that only reads had arrived. Null if each call needs a proof of its own. */
+    public @Nullable Long readArrivedNanos() {
+        return readArrivedNanos;
+    }
+
+    public void setReadArrivedNanos(long nanos) {
+        readArrivedNanos = nanos;
     }
 
     /** The newest position that the request's client had seen when it sent the first copy, if it tells. */

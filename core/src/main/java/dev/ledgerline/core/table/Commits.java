@@ -15,6 +15,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.commit.StockAppend;
+import dev.ledgerline.core.commit.WriteOutcome;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.plan.Planner;
@@ -29,7 +30,6 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreException;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class Commits {
     /** Up to here, parsing takes about a millisecond. */
     private static final int SHORT_BODY_BYTES = 128 << 10;
-
-    /** These mean that nothing was written, and may come from an old definition. */
-    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.NOT_FOUND, ErrorCode.CONFLICT);
 
     private final TableLog table;
     private final TablePin pin;
@@ -201,9 +198,12 @@ final class Commits {
                 })
                 .recovering(LedgerlineException.class, e -> {
                     boolean mayReadOtherwise = e.code() == ErrorCode.BAD_REQUEST
-                            || (REFUSALS.contains(e.code())
+                            || (WriteOutcome.mayStemFromOldDefinition(e)
                                     && !Objects.equals(table.current().identity(), known.identity()));
                     if (!mayReadOtherwise) {
+                        if (e.code() == ErrorCode.CONFLICT) {
+                            pin.require(known.id());
+                        }
                         throw e;
                     }
                     return byNewestColumns.get();

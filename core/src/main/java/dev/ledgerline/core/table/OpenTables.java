@@ -12,6 +12,7 @@ import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
+import dev.ledgerline.core.memory.SharedLoads;
 import dev.ledgerline.core.replay.History;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
@@ -27,8 +28,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +78,7 @@ final class OpenTables {
     private final long tailBytes;
     private final Loan memory;
     private final Allowance loading;
+    private final SharedLoads firstReadings;
     private final Map<String, OpenTable> open = new ConcurrentSkipListMap<>();
     private final Map<String, OpenTable> awake = new ConcurrentSkipListMap<>();
     private final Map<String, Usage> usages = new ConcurrentHashMap<>();
@@ -95,6 +100,7 @@ final class OpenTables {
     private static final class Usage {
         final OpenTable table;
         volatile long askedNanos;
+        volatile double commitsPerSecond;
         long bytes;
 
         Usage(OpenTable table) {
@@ -113,6 +119,7 @@ final class OpenTables {
         this.tailBytes = resources.memory().totalBytes() / 6;
         this.memory = resources.cache().newLoan();
         this.loading = new Allowance("opening tables", capacityBytes, platform);
+        this.firstReadings = new SharedLoads(platform);
         this.crowdedUntilNanos = platform.nanoTime();
     }
 
@@ -149,8 +156,8 @@ final class OpenTables {
      * goes by their commits, or idle ones would force a checkpoint on a busy one every few commits.
      */
     long maxTailBytes(String name) {
-        OpenTable table = awake.get(name);
-        double own = table == null ? 0 : table.activity().commitsPerSecond();
+        Usage usage = isAwake(name) ? usages.get(name) : null;
+        double own = usage == null ? 0 : usage.commitsPerSecond;
         double even = 1.0 / Math.max(1, count());
         double share = count() <= ALWAYS_OPEN && commitsPerSecond < BUSY_COMMITS_PER_SECOND
                 ? even
@@ -216,8 +223,14 @@ final class OpenTables {
     /** The table that had this name when this process last looked, or else has it now. Null if the name is free. */
     @Nullable
     OpenTable find(String name) {
+        return find(name, () -> catalog.newest(name));
+    }
+
+    /** @param newest reads the name's record, and is asked only if no table is open under it */
+    @Nullable
+    OpenTable find(String name, Supplier<@Nullable CatalogRecord> newest) {
         OpenTable table = ask(name);
-        CatalogRecord record = table == null ? catalog.newest(name) : null;
+        CatalogRecord record = table == null ? newest.get() : null;
         return record == null || record.placement() == null ? table : add(opener.apply(Binding.of(catalog, record)));
     }
 
@@ -272,27 +285,35 @@ final class OpenTables {
      * @return null if there is nothing to read in
      */
     Allowance.@Nullable Share load(String name) {
-        return loadUnless(() -> false, name);
+        return loadUnless(() -> false, name, Head::current);
     }
 
-    /** The same, unless the table is in memory, or gets there while this waits for its turn. */
+    /** The same, unless the table is in memory. Requests that come together wait for the first, and leave the room to other tables. */
     Allowance.@Nullable Share loadIfAbsent(String name) {
-        return isLoaded(name) ? null : loadUnless(() -> isLoaded(name), name);
+        if (isLoaded(name)) {
+            return null;
+        }
+        AtomicReference<Allowance.@Nullable Share> own = new AtomicReference<>();
+        firstReadings.get(name, () -> {
+            own.set(loadUnless(() -> isLoaded(name), name, Head::load));
+            return true;
+        });
+        return own.get();
     }
 
-    private Allowance.@Nullable Share loadUnless(BooleanSupplier isNeedless, String name) {
+    private Allowance.@Nullable Share loadUnless(BooleanSupplier isNeedless, String name, Consumer<Head> read) {
         CatalogRecord record = catalog.newest(name);
         if (record == null || record.placement() == null) {
             return null;
         }
-        // A small process has room for one at a time, and all requests for a table come here when it has just started.
+
         Allowance.Share share = loading.takeUnless(isNeedless, LOADING_BYTES);
         if (share == null) {
             return null;
         }
         try {
             OpenTable table = use(record);
-            table.log().head().current();
+            read.accept(table.log().head());
             share.keep(table.retainedBytes());
             remeasure(table);
             return share;
@@ -330,9 +351,10 @@ final class OpenTables {
     synchronized void fit() {
         awake.values().forEach(this::forgetIfEnded);
         awake.values().forEach(table -> table.activity().sampleRate());
-        commitsPerSecond = awake.values().stream()
-                .mapToDouble(table -> table.activity().commitsPerSecond())
-                .sum();
+        List<Usage> ofAwake = awake.keySet().stream().map(usages::get).toList();
+        ofAwake.forEach(usage -> usage.commitsPerSecond = likelyCommitsPerSecond(usage.table));
+        commitsPerSecond =
+                ofAwake.stream().mapToDouble(usage -> usage.commitsPerSecond).sum();
         liveliest = awake.values().stream()
                 .map(table -> new Idle(table, table.activity().quietTime().toNanos()))
                 .sorted(Comparator.comparingLong(Idle::nanos))
@@ -341,6 +363,12 @@ final class OpenTables {
                 .toList();
         awake.keySet().forEach(name -> measure(Objects.requireNonNull(usages.get(name))));
         settle();
+    }
+
+    /** A process that has just started has seen no commits, but a tail that fills much of its room shows a busy table too. */
+    private double likelyCommitsPerSecond(OpenTable table) {
+        boolean hasLongTail = table.log().head().peek().layout().tailBytes() > tailBytes / count() / 4;
+        return Math.max(table.activity().commitsPerSecond(), hasLongTail ? BUSY_COMMITS_PER_SECOND : 0);
     }
 
     /** How many more tables may be opened that nobody has asked for. */

@@ -84,6 +84,12 @@ public final class Table {
         return this;
     }
 
+    /** Makes this the handle of one request that only reads. Its calls hold all that was acknowledged or served before it arrived. */
+    public Table forReadThatHasWaited(Duration waited) {
+        pin.setReadArrivedNanos(finder.platform().nanoTime() - waited.toNanos());
+        return this;
+    }
+
     /** Makes this the handle of a request that may be of any age. The key of its write is kept for good. */
     public Table forUndatedRequest() {
         pin.setUndated();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -64,8 +65,16 @@ final class TableFinder {
     /** Null if the name is free but has been used, so that a drop may be a repeat. */
     @Nullable
     OpenTable open(String name) {
-        OpenTable table = tables.find(name);
-        if (table == null && catalog.newest(name) == null) {
+        return open(name, new AtomicReference<>());
+    }
+
+    /** @param newest is given the name's record, if that had to be read */
+    private @Nullable OpenTable open(String name, AtomicReference<@Nullable CatalogRecord> newest) {
+        OpenTable table = tables.find(name, () -> {
+            newest.set(catalog.newest(name));
+            return newest.get();
+        });
+        if (table == null && newest.get() == null) {
             if (!migrateLate(name)) {
                 throw notFound(name, null);
             }
@@ -85,9 +94,10 @@ final class TableFinder {
 
     /** Like {@link #open}, but the table must exist. */
     OpenTable require(String name) {
-        OpenTable table = open(name);
+        AtomicReference<@Nullable CatalogRecord> newest = new AtomicReference<>();
+        OpenTable table = open(name, newest);
         if (table == null) {
-            throw notFound(name, catalog.newest(name));
+            throw notFound(name, newest.get());
         }
         return table;
     }

@@ -32,8 +32,8 @@ public final class Steps {
 
     /** Until then nobody looks, so a client that only stops sending after its request is served like any other. */
     static final Duration UNWATCHED_WAIT = Duration.ofMillis(500);
-    /** From here on, a thread watches whether the sequencer is still there. */
-    private static final Duration SLOW_WRITE = Duration.ofMillis(500);
+    /** From here on, a write takes a place to see its time limit kept, which holds new ones back. A takeover's backlog must not. */
+    private static final Duration SLOW_WRITE = Duration.ofSeconds(3);
 
     /** Its look-ups, its ticket and its call to the sequencer. */
     private static final int WAITING_WRITE_BYTES = 16 << 10;
@@ -110,6 +110,11 @@ public final class Steps {
             keptWaiting = System.nanoTime() - sinceNanos > UNWATCHED_WAIT.toNanos();
             admitted.accept(place);
         });
+    }
+
+    /** The time since the request first asked for a place. */
+    public Duration sinceQueued() {
+        return firstQueuedNanos == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - firstQueuedNanos);
     }
 
     /** Throws if nobody waits for the answer. Only for a request that has a place in {@code lane} and has written nothing. */

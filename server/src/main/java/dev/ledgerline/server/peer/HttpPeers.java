@@ -60,6 +60,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** Longer than a collection or one lost packet, and short enough for a takeover within three seconds. */
     private static final Duration SILENCE = Duration.ofSeconds(1);
 
+    private static final Duration SLOW_CALL = Duration.ofMillis(500);
+
     /** A call that its peer does not name for this long was lost on the way, or its reply was. */
     private static final Duration LOST_AFTER = PeerRoutes.NAMED_AFTER.plusSeconds(3);
 
@@ -110,9 +112,30 @@ public final class HttpPeers implements Peers, AutoCloseable {
         CompletableFuture<ContentResponse> reply =
                 new CompletableResponseListener(request, PeerRoutes.MAX_MESSAGE_BYTES).send();
         watch(address, id, request, reply, LOST_AFTER, startNanos);
-        return new Pending<>(
-                reply.handle((response, failure) -> failure == null && response.getStatus() == 200),
-                () -> contentOf(address, await(address, table, request, reply, startNanos)));
+        CompletableFuture<Boolean> smooth =
+                reply.handle((response, failure) -> failure == null && response.getStatus() == 200);
+        watchPeer(address, table, smooth, SLOW_CALL, startNanos);
+        return new Pending<>(smooth, () -> contentOf(address, await(address, table, request, reply, startNanos)));
+    }
+
+    /** Asks for a thread only once the peer seems lost. Calls to one that is merely slow would leave none for new writes. */
+    private void watchPeer(
+            String address, String table, CompletableFuture<Boolean> smooth, Duration after, long startNanos) {
+        Runnable look = () -> {
+            if (pings.hasFailedSince(address, startNanos)) {
+                smooth.complete(false);
+                return;
+            }
+            var unused = pings.answer(address).thenAccept(answer -> {
+                if (!answer.canSequence(table)) {
+                    smooth.complete(false);
+                } else if (!smooth.isDone()) {
+                    watchPeer(address, table, smooth, Pings.INTERVAL, startNanos);
+                }
+            });
+        };
+        Scheduler.Task next = http.getScheduler().schedule(look, after);
+        var unused = smooth.whenComplete((isSmooth, failure) -> next.cancel());
     }
 
     /** Needs no thread, so it also ends a call that waits for one. */

@@ -5,6 +5,7 @@ import dev.ledgerline.core.catalog.Catalog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The latest plans that this coordinator was asked for, on which a new one can warm up. Thread-safe. */
@@ -12,12 +13,14 @@ public final class PlanSamples {
     private static final int KEPT = 128;
     private static final int MAX_CHARS = 512;
 
+    private final LongAdder received = new LongAdder();
     private final Deque<Sample> latest = new ArrayDeque<>();
 
     record Sample(
             String table, PlanRequest request, @Nullable String accept) {}
 
     public void note(String table, PlanRequest request, @Nullable String accept) {
+        received.increment();
         boolean isPlain = request.at().isNewest() && request.from() == null && request.to() == null;
         if (isPlain
                 && request.where() != null
@@ -42,5 +45,9 @@ public final class PlanSamples {
 
     private static boolean isShort(@Nullable Object text) {
         return String.valueOf(text).length() <= MAX_CHARS;
+    }
+
+    long received() {
+        return received.sum();
     }
 }

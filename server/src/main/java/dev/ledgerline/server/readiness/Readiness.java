@@ -37,6 +37,7 @@ public final class Readiness implements AutoCloseable {
     private final Ledger ledger;
     private final Members members;
     private final Function<String, Request> requests;
+    private final PlanSamples samples;
     private final Stalls stalls = new Stalls(System.nanoTime());
     private final Thread preparer = Daemons.named("warm-up", this::prepare);
     private final long startNanos = System.nanoTime();
@@ -46,7 +47,8 @@ public final class Readiness implements AutoCloseable {
     private volatile boolean isWarm;
 
     /** Takes a function that makes a request for a URL, with the token of this coordinator. */
-    public Readiness(Ledger ledger, Function<String, Request> requests) {
+    public Readiness(Ledger ledger, Function<String, Request> requests, PlanSamples samples) {
+        this.samples = samples;
         this.ledger = ledger;
         this.members = ledger.members();
         this.requests = requests;
@@ -108,7 +110,7 @@ public final class Readiness implements AutoCloseable {
             hasMetPeers = true;
             if (!warmPeers().isEmpty()) {
                 // The plans also bring in the tables that are in use.
-                long plans = new WarmUp(members.self().address(), requests).rehearse(warmPeers());
+                long plans = new WarmUp(members.self().address(), requests, samples::received).rehearse(warmPeers());
                 await(ledger::isFilled, FILL_WITHIN);
                 LOG.info("Ready after {} ms and {} plans to warm up", millisSinceStart(), plans);
                 becomeWarm();

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.http.HttpHeader;
@@ -39,13 +40,22 @@ final class WarmUp {
     private static final long MAX_REPLY_BYTES = 32 << 20;
     private static final long PATIENCE_SECONDS = 5;
 
+    /** Clients that come all the same warm the code themselves, and must not queue behind a rehearsal. */
+    private static final Duration PAUSE_FOR_CLIENTS = Duration.ofMillis(250);
+
     private final String self;
     private final Function<String, Request> requests;
     private final Queue<Sample> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicLong answered = new AtomicLong();
+    private final LongSupplier received;
+    private long asked;
 
-    /** @param requests makes an authorized request for a URL */
-    WarmUp(String self, Function<String, Request> requests) {
+    /**
+     * @param requests makes an authorized request for a URL
+     * @param received how many plans this coordinator has been asked for, by anyone
+     */
+    WarmUp(String self, Function<String, Request> requests, LongSupplier received) {
+        this.received = received;
         this.self = self;
         this.requests = requests;
     }
@@ -79,7 +89,13 @@ final class WarmUp {
     /** Ends with a place free, so a sample is waiting unless they are running out. */
     private void askFor(Duration period, Semaphore places) throws InterruptedException {
         long endNanos = System.nanoTime() + period.toNanos();
+        long ofClients = received.getAsLong() - asked;
         for (places.acquire(); System.nanoTime() - endNanos < 0 && !waiting.isEmpty(); places.acquire()) {
+            while (received.getAsLong() - asked > ofClients && System.nanoTime() - endNanos < 0) {
+                ofClients = received.getAsLong() - asked;
+                Thread.sleep(PAUSE_FOR_CLIENTS.toMillis());
+            }
+            asked++;
             ask(waiting.remove(), places::release);
         }
         places.release();

@@ -93,7 +93,7 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
     }
 
     private void plan(Exchange exchange, PlanRequest request) {
-        Table table = tables.open(exchange);
+        Table table = tables.openToRead(exchange);
         KeyRange range = new KeyRange(request.from(), request.to());
         PlanReply reply = new PlanReply(exchange, tables, request.stats(), request.statsColumns());
         reply.send(reader -> table.readingAhead(request.at(), view -> {
@@ -110,7 +110,7 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
         exchange.runWithJson(lanes.heavy(), SplitRequest.class, request -> {
             int size = Objects.requireNonNullElse(request.filesPerSplit(), DEFAULT_FILES_PER_SPLIT);
             At at = new At(request.version(), request.timestamp(), request.tag());
-            Table table = tables.open(exchange);
+            Table table = tables.openToRead(exchange);
             ListingReply.send(
                     exchange,
                     MediaTypes.JSON,
@@ -137,7 +137,7 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
 
     private void explain(Exchange exchange) {
         exchange.runWithJson(lanes.heavy(), ExplainRequest.class, request -> {
-            Table table = tables.open(exchange);
+            Table table = tables.openToRead(exchange);
             Object explanation = table.reading(new At(request.version(), request.timestamp(), request.tag()), view -> {
                 exchange.setHeader("Ledgerline-Version", view.version());
                 try (HeldCondition where = planner().parse(request.where(), view.definition());

@@ -50,7 +50,7 @@ record TableRoutes(Tables tables, Admission lanes) {
         At at = Tables.at(exchange);
         exchange.runIn(
                 lanes.reads(),
-                () -> exchange.sendJson(200, tables.open(exchange).describe(at)));
+                () -> exchange.sendJson(200, tables.openToRead(exchange).describe(at)));
     }
 
     private void tags(Exchange exchange) {

@@ -30,6 +30,12 @@ public record Tables(Ledger ledger, Resources resources) {
         return forRequest(exchange, ledger.table(exchange.table(), id));
     }
 
+    /** For a request that had arrived whole when it was queued, and neither writes nor waits for a version. */
+    Table openToRead(Exchange exchange) {
+        Table table = open(exchange);
+        return table.forReadThatHasWaited(exchange.steps().sinceQueued());
+    }
+
     /** For a drop or a rename. */
     Table openToEnd(Exchange exchange) {
         admit(ledger, exchange, exchange.table());

@@ -85,6 +85,18 @@ class HttpPeersTest {
     }
 
     @Test
+    void aCallAsksForAThreadOnceItsPeerIsStuck() {
+        Set<String> calls = ConcurrentHashMap.newKeySet();
+        String address = serve(
+                ping -> ping.sendJson(200, Pulse.of(List.of("t"), calls)),
+                call -> calls.add(call.header(PeerRoutes.CALL_HEADER)));
+
+        assertThat(peers.call(address, "t", MESSAGE).smooth())
+                .succeedsWithin(Duration.ofSeconds(25))
+                .isEqualTo(false);
+    }
+
+    @Test
     void aCallThatThePeerNamesIsAwaitedPastThatLimit() {
         Map<String, Exchange> calls = new ConcurrentHashMap<>();
         AtomicInteger pings = new AtomicInteger();

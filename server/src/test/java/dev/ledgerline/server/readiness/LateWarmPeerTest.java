@@ -15,7 +15,8 @@ class LateWarmPeerTest {
     void aMemberThatGetsWarmAfterTheWarmUpWasSkippedKeepsNobodyFromBeingReady(@TempDir Path folder) {
         try (Resources resources = Resources.temporary(256 << 20, 1 << 30);
                 Ledger ledger = Ledger.embedded(Stores.open(folder.toString(), resources), resources);
-                Readiness readiness = new Readiness(ledger, url -> fail("There is no peer to ask."))) {
+                Readiness readiness =
+                        new Readiness(ledger, url -> fail("There is no peer to ask."), new PlanSamples())) {
             readiness.prepare();
             ledger.members().setWarm();
 
