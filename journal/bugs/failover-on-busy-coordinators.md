@@ -112,3 +112,33 @@ Serving the newest requests first during a backlog was not tried. It would short
 The independent script for [a fault during a takeover](fault-during-takeover.md) took 3.2 s on overloaded cores. On the ten others it took 2.2 and 2.5 s, against 2.5 s twice before the fixes.
 
 At a load of about 200 on 22 cores, `PromisesOnS3Test` once failed because its clients did not see every version before it expired, and `SimulationTest` ran out of time. Both passed once the machine was free.
+
+## After the backlog's causes
+
+[Seven more](backlog-outlasted-its-fault.md) were removed. **The check still fails.** Each run had ten cores of its own, and used them up, beside 22 busy ones. Little time went on waiting for the disk.
+Only the first two ran to their end, and they broke no other promise. The others were not judged, and their memory was not checked.
+
+| Code | Seed, seconds | Longest wait after one fault | After all were wiped |
+| --- | --- | --- | --- |
+| `1e27e48e`: 22 of 1,570 waits over 3 s | 91002, 170 | 7.5 s | 11.9 s |
+| `307fced9` under its own, lighter check: 4 of 3,752 | 91002, 170 | 7.2 s | 4.0 s |
+| `1e27e48e`, with a profiler | 91002, 50 | 3.7 s | 10.5 s |
+| the same, with sampled stacks too | 91002, 25 | 5.2 s | 10.2 s |
+| with sampled stacks | 70107, 170 | 9.7 s | 5.9 s |
+| with a heap dump | 70107, 100 | 7.4 s | stopped |
+| shared proofs and readings, and the tail's room; sampled | 91002, 40 | 11.2 s | 8.7 s |
+| the same, unsampled, with 20 MiB more heap than fits | 70107, 100 | 5.0 s | 11.9 s |
+| all fixes, sampled | 70107, 100 | 5.5 s | 5.9 s |
+| all fixes, with the JVM's usual thresholds for compiling, which were not kept | 70107, 25 | 1.8 s | 3.9 s |
+| all fixes | 91002, 170 | 3.9 s in ten faults | not reached |
+
+The last ended in an error: a paused coordinator stopped when the shell that had started the check ended, probably by SIGHUP.
+The four before it also fetched runs of keys together, which showed no gain and was not kept.
+
+These causes were seen in stacks and logs, and remain:
+
+- A roll call waits a second for a member that has long been silent. The loser of a takeover makes one while it holds the lock for which the table's writes wait.
+- A sequencer was deposed just after its network was mended. An answered ping does not lower the `FailureDetector`'s suspicion, which may be why.
+- One table in a failover can hold seven eighths of a lane.
+- A new process takes 1.3 to 3 s to read a table, and a second or more to fetch runs for its first commits.
+- Libraries keep some 20 MiB of the heap, where `Resources` allows for less. The collector takes 20 to 40% of a busy coordinator's time.
