@@ -95,6 +95,9 @@ final class WarmUp {
                 ofClients = received.getAsLong() - asked;
                 Thread.sleep(PAUSE_FOR_CLIENTS.toMillis());
             }
+            if (System.nanoTime() - endNanos >= 0) {
+                break;
+            }
             asked++;
             ask(waiting.remove(), places::release);
         }
