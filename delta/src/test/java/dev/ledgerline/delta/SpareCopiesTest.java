@@ -2,16 +2,21 @@ package dev.ledgerline.delta;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.cache.FolderLook;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.s3.S3Server;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +95,73 @@ class SpareCopiesTest {
         workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).restore(1, CommitOptions.NONE));
         delta.delete(List.of("b"));
         assertThat(read("b")).isEqualTo("b");
+    }
+
+    @Test
+    void beyondOneListingAFileThatNoImportBroughtIsPlannedWhereItIs() {
+        open(true, true);
+        for (Store filled : List.of(delta, spares)) {
+            IntStream.range(0, FolderLook.PAGE).parallel().forEach(i -> filled.put("a" + i, ByteBuffer.allocate(1)));
+        }
+        workspace.importFrom(delta, true);
+        commit(1, add("z"));
+        String line = "{\"add\":{\"path\":\"%s\",\"size\":1,\"root\":\"%s\"}}\n";
+        byte[] lines = (line.formatted("b", delta.location()) + line.formatted("z", delta.location())).getBytes(UTF_8);
+
+        workspace.withLedger(
+                ledger -> ledger.table(Workspace.TABLE).commitLines(lines, lines.length, CommitOptions.NONE));
+
+        delta.delete(List.of("b"));
+        assertThat(read("b")).isEqualTo("b");
+        assertThat(read("z")).isEqualTo("z");
+        assertThatThrownBy(() -> workspace.importFrom(delta, true)).hasMessageContaining("commits of its own");
+        delta.delete(List.of("z"));
+        assertThat(read("z")).isEqualTo("z");
+    }
+
+    @ParameterizedTest(name = "Delta on S3: {0}, store on S3: {1}")
+    @CsvSource({"true,true", "true,false", "false,true"})
+    void aPathThatDeltaUsesAgainIsCopiedAgain(boolean deltaOnS3, boolean storeOnS3) {
+        open(deltaOnS3, storeOnS3);
+        workspace.importFrom(delta, true);
+        commit(1, LogReplayTest.remove("b", 0));
+        commit(2, add("b"));
+        delta.delete(List.of("b"));
+        put("b", "B");
+
+        workspace.importFrom(delta, true);
+
+        delta.delete(List.of("b"));
+        assertThat(read("b")).isEqualTo("B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aRepeatedImportMakesUpForTheNoteThatDeltaHasRemovedNothing(boolean hasRemoved) {
+        open(true, true);
+        IntStream.range(0, FolderLook.PAGE).parallel().forEach(i -> put("a" + i, "filler"));
+        workspace.importFrom(delta, true);
+        commit(1, hasRemoved ? LogReplayTest.remove("day=1/a", 0) : add("c"));
+        workspace.importFrom(delta, true);
+        Store notes = Stores.open(workspace.describe().location()).under("_ledgerline/imports-intact");
+        notes.delete(notes.list("", "", 9));
+
+        workspace.importFrom(delta, true);
+
+        assertThat(rootOf("b")).isEqualTo((hasRemoved ? spares : delta).location());
+    }
+
+    @Test
+    void vacuumRemovesAHalfWrittenCopy() throws IOException {
+        open(true, false);
+        workspace.importFrom(delta, true);
+        Path half = Files.createFile(Path.of(spares.location(), "day=1", Names.TEMPORARY + "1"));
+        Files.setLastModifiedTime(half, FileTime.fromMillis(0));
+
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).vacuum().run(false, path -> {}));
+
+        assertThat(half).doesNotExist();
+        assertThat(spares.list("", "", 9)).containsExactly("b", "day=1/a");
     }
 
     @Test

@@ -11,7 +11,10 @@ import java.util.List;
 
 /** Gives files of one folder the same names in another, by copying them. Thread-safe. */
 public record Mirror(Store from, Store to, Resources resources) {
-    /** Durably. Passes over a file that is absent, and one whose name has a copy of its size. */
+    /** How far the two stores' clocks may differ. */
+    private static final long SKEW_MILLIS = 15 * 60_000;
+
+    /** Durably. Passes over a file that is absent, and one that has its copy. */
     public void copy(List<String> names) {
         StoredFile[] files = new StoredFile[names.size()];
         resources.cores().forEachBlocking(files.length, i -> files[i] = find(names.get(i)));
@@ -20,7 +23,7 @@ public record Mirror(Store from, Store to, Resources resources) {
 
     private void copy(StoredFile file, String name) {
         long copiedBytes = to.size(name);
-        if (file.size() >= 0 && file.size() != copiedBytes) {
+        if (file.size() >= 0 && (file.size() != copiedBytes || isStale(new StoredFile(to, name, copiedBytes), file))) {
             if (copiedBytes >= 0) {
                 to.delete(List.of(name));
             }
@@ -28,6 +31,13 @@ public record Mirror(Store from, Store to, Resources resources) {
         } else if (copiedBytes >= 0) {
             to.makeDurable(name);
         }
+    }
+
+    /** Whether it is the copy of an earlier file of that name and size. */
+    private static boolean isStale(StoredFile copy, StoredFile file) {
+        long copiedMillis = copy.store().storedMillis(copy.name()).orElse(0);
+        return file.store().storedMillis(file.name()).orElse(Long.MAX_VALUE) > copiedMillis - SKEW_MILLIS
+                && !copy.has(file.checksum(ContentCheck.NONE));
     }
 
     private StoredFile find(String name) {

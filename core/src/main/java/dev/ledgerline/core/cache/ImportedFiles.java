@@ -19,6 +19,7 @@ public final class ImportedFiles {
     private final @Nullable String location;
     private volatile @Nullable FolderLook spares;
     private @Nullable FolderLook originals;
+    private @Nullable FolderLook lacking;
     private @Nullable Boolean prefersSpares;
 
     private ImportedFiles(@Nullable String root, @Nullable String location) {
@@ -48,7 +49,7 @@ public final class ImportedFiles {
         Presence original = originals().of(path);
         return original != Presence.THERE
                 && spares().of(path) != Presence.ABSENT
-                && (original == Presence.ABSENT || prefersSpares());
+                && (original == Presence.ABSENT || (prefersSpares() && lacking().of(path) == Presence.ABSENT));
     }
 
     /** The same for a path in UTF-8. */
@@ -94,6 +95,13 @@ public final class ImportedFiles {
             }
         }
         return originals;
+    }
+
+    private synchronized FolderLook lacking() {
+        if (lacking == null) {
+            lacking = FolderLook.at(new SpareNotes(Stores.open(Objects.requireNonNull(location))).lacking());
+        }
+        return lacking;
     }
 
     private synchronized boolean prefersSpares() {

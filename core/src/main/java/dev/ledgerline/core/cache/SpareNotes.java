@@ -5,12 +5,15 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 
-/** What imports have noted about a table's spares, as empty objects in its folder. Thread-safe. */
+/** What is noted about a table's spares, as empty objects in its folder. Thread-safe. */
 public final class SpareNotes {
     private static final String COMPLETE = "_ledgerline/imports-linked";
 
     /** A name goes on with a Delta version and the size of its commit. */
     private static final String INTACT = "_ledgerline/imports-intact/";
+
+    /** A name goes on with the path of a file that a commit added under the root without a spare. */
+    private static final String LACKING = "_ledgerline/imports-lack";
 
     private static final int MOST_NOTES = 100;
 
@@ -31,6 +34,15 @@ public final class SpareNotes {
 
     public void noteIncomplete() {
         folder.delete(List.of(COMPLETE));
+    }
+
+    public void noteLacking(String path) {
+        lacking().create(path, ByteBuffer.allocate(0));
+    }
+
+    /** The folder of those notes, each under its file's path. */
+    public Store lacking() {
+        return folder.under(LACKING);
     }
 
     /** Notes that up to this version, Delta has removed no file that the table ever had. */

@@ -103,6 +103,7 @@ public final class Committer {
         private final WriteOutcome outcome;
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
+        private final UnsparedAdds unspared;
         private final Replacements replacements;
         private final Revivals revivals;
         private final EmptyFiles emptyFiles;
@@ -127,6 +128,7 @@ public final class Committer {
             this.outcome = new WriteOutcome(table, request);
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
+            this.unspared = new UnsparedAdds(table, request);
             this.replacements = new Replacements(table.storage(), request, resolution);
             this.revivals = new Revivals(table.storage(), change.adds(), resolution.adds());
             this.emptyFiles = new EmptyFiles(table.storage(), change, resolution.removes());
@@ -177,6 +179,7 @@ public final class Committer {
                     ? table.storage().resources().cores().inTurn(this::lookUp)
                     : lookUp();
             vacuumed.objectionIn(state);
+            unspared.note(state);
             expiry.prepare(recent);
             resolution.adds().search(removalsToAvoid(state));
             revivals.countIn(state);

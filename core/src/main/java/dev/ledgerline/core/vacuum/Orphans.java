@@ -1,6 +1,7 @@
 package dev.ledgerline.core.vacuum;
 
 import dev.ledgerline.api.CommitKind;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.run.KeyMerge;
@@ -10,6 +11,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.ListedDates;
+import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
 import java.util.ArrayList;
@@ -55,6 +57,10 @@ final class Orphans {
             deleteHiddenNotes();
         }
         TableState state = table.current();
+        String root = state.definition().root();
+        if (!dryRun && !dataFiles.isRemote() && root != null && Names.isValid(SpareRoot.folderFor(root))) {
+            removeHalfWrittenUnder(SpareRoot.folderFor(root) + "/");
+        }
         // A stream that is down keeps the names of its uncommitted files in its checkpoint.
         long oldMillis = Math.min(
                 table.clock().cutoffMillis(WriteNotes.PATIENCE),
@@ -198,6 +204,10 @@ final class Orphans {
                     .distinct()
                     .forEach(dataFiles::folders);
         }
+    }
+
+    private void removeHalfWrittenUnder(String folder) {
+        dataFiles.folders(folder).forEach(step -> removeHalfWrittenUnder(folder + step + "/"));
     }
 
     private List<String> pathsOf(MaskedRun run) {

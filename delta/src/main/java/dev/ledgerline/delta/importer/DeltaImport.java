@@ -172,6 +172,7 @@ public final class DeltaImport {
         boolean goesOn =
                 imported >= 0 && LogMark.holds(source, lastCommit(table).author());
         if (goesOn && imported == log.newestVersion()) {
+            noteIfIntact(table, false);
             return new Result(
                     before.version(),
                     imported,
@@ -196,11 +197,25 @@ public final class DeltaImport {
         version = table.adopt(
                 change, imported == log.newestVersion() ? options : options.withEpoch(app(), log.newestVersion()));
         Result result = resultOf(table, version, change);
-        SpareNotes notes = new SpareNotes(table.folder());
-        if (source.isRemote() && (imported < 0 || (change.removeCount() == 0 && notes.wasIntactAt(source, imported)))) {
-            notes.noteIntact(source, log.newestVersion());
-        }
+        noteIfIntact(
+                table,
+                imported < 0
+                        || (change.removeCount() == 0 && new SpareNotes(table.folder()).wasIntactAt(source, imported)));
         return result;
+    }
+
+    /** The history tells where an earlier release or a killed import left no note. */
+    private void noteIfIntact(Table table, boolean isKnownIntact) {
+        if (source.isRemote() && (isKnownIntact || hasNeverRemoved(table))) {
+            new SpareNotes(table.folder()).noteIntact(source, log.newestVersion());
+        }
+    }
+
+    /** Version 1 removes only files that the table never had. */
+    private static boolean hasNeverRemoved(Table table) {
+        List<CommitInfo> commits = table.history(Long.MAX_VALUE, OLD_COMMITS);
+        return commits.get(commits.size() - 1).version() <= 1
+                && commits.stream().allMatch(commit -> commit.version() <= 1 || commit.removed() == 0);
     }
 
     /** Exchanges the files that Delta has compacted for its new ones. That changes no row, and so undoes no commit. */

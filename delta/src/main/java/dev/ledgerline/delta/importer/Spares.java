@@ -62,6 +62,19 @@ final class Spares {
                 notes.noteComplete();
             }
         }
+        if (copies != null) {
+            copyNoted(notes.lacking());
+        }
+    }
+
+    private void copyNoted(Store lacking) {
+        List<String> paths;
+        do {
+            paths = lacking.list("", "", COPIES_AT_ONCE);
+            paths.forEach(this::copy);
+            copyTheRest();
+            lacking.delete(paths);
+        } while (paths.size() == COPIES_AT_ONCE);
     }
 
     void keep(String path) {
