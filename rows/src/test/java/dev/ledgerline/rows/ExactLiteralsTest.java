@@ -227,6 +227,27 @@ class ExactLiteralsTest {
     }
 
     @Test
+    void aRecursionThatStartsFromAnExponentIsNotRounded() {
+        String steps = "(WITH RECURSIVE r(i, x) AS (SELECT 0, %s UNION ALL SELECT i + 1, %s FROM r WHERE i < 3)"
+                + " SELECT x FROM r, target WHERE i = 3 AND tenth <> x) = %s";
+
+        assertAllHold(
+                steps.formatted("1e0", "x / 2", "0.125"),
+                steps.formatted("1e-1", "x / 2", "0.0125"),
+                steps.formatted("1e-1", "x * 10", "100"),
+                steps.formatted("1e-1", "pow(0.5, i)", "0.25"));
+    }
+
+    @Test
+    void anExponentThatMissesNoFloatStaysADouble() {
+        assertAllHold(
+                "tenth < coalesce(n, 1e308)",
+                "EXISTS (FROM target JOIN (VALUES (-1e99, 1), (1, 1e99)) v(low, high) ON tenth BETWEEN low AND high)",
+                "EXISTS (FROM (SELECT 1e9 AS x) WHERE tenth < x AND x * x > x)",
+                "tenth IN (SELECT 1e3 UNION SELECT 0.1)");
+    }
+
+    @Test
     void aSumWithAColumnIsNotRounded() {
         assertAllHold(Stream.of(
                         "half * 4 <> $ AND half * 4 < $ AND $ > half * 4",

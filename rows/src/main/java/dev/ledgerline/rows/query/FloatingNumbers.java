@@ -134,14 +134,14 @@ final class FloatingNumbers {
     /** A query's column may have other uses too, so it becomes a decimal, which is exact in all of them. */
     private void spellAsColumn(Trial trial) {
         if (gain(trial.binding, COMPARES_WIDENED) <= 0
-                || gain(trial.binding, NARROWS.and(BoundCast::isForComparison)) >= 0) {
+                || gain(trial.binding, NARROWS.and(BoundCast::isForComparison)) >= 0
+                || startsARecursion(trial)
+                || isBetterAsDouble(trial)) {
             return;
         }
         trial.group.stream().filter(Numeral::isDouble).forEach(numeral -> {
-            BigDecimal number =
-                    numeral.value().setScale(Math.max(1, numeral.value().scale()));
-            if (Math.max(number.scale(), number.precision() - number.scale()) <= Numeral.MOST_DIGITS / 2) {
-                edits.put(numeral.node(), syntax.inside(number.toPlainString()));
+            if (numeral.isShortDecimal()) {
+                edits.put(numeral.node(), syntax.inside(numeral.withPoint().toPlainString()));
             } else if (Numeral.spellsAFloat(numeral.value()) && !needsItsDouble(trial) && !isComputedWith(trial)) {
                 edits.put(numeral.node(), syntax.constant(numeral.value().toString(), "FLOAT"));
             } else {
@@ -149,6 +149,21 @@ final class FloatingNumbers {
                         numeral.value().toString(), "digits", "FLOAT", "Write ::FLOAT or ::DOUBLE after it.");
             }
         });
+    }
+
+    /** A recursive query casts each later row to its first row's type, so a decimal would round them. */
+    private boolean startsARecursion(Trial trial) {
+        Predicate<BoundCast> toDecimal =
+                cast -> cast.to().equals("DECIMAL") && cast.readsColumn() && !cast.isForComparison();
+        return tree.findValuesAsText("type").contains("RECURSIVE_CTE_NODE") && gain(trial.binding, toDecimal) < 0;
+    }
+
+    /** Whether doubles miss no float, where a decimal could not hold the numbers, or might overflow. */
+    private boolean isBetterAsDouble(Trial trial) {
+        Stream<Numeral> selected =
+                numerals.groups().stream().flatMap(List::stream).filter(numeral -> numeral.use() != Use.COMPUTED);
+        return Stream.concat(trial.group.stream(), selected).allMatch(Numeral::meansTheSameAsDouble)
+                && (!trial.group.stream().allMatch(Numeral::isShortDecimal) || isComputedWith(trial));
     }
 
     private boolean isComputedWith(Trial trial) {

@@ -96,6 +96,21 @@ record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
         return Float.parseFloat(value.toString()) == nearest();
     }
 
+    /** Whether every float compares to its nearest double as it does to the number. */
+    boolean meansTheSameAsDouble() {
+        return spellsAFloat(value) == isExactlyAFloat();
+    }
+
+    BigDecimal withPoint() {
+        return value.setScale(Math.max(1, value.scale()));
+    }
+
+    /** Whether one decimal type holds it and any other such number. */
+    boolean isShortDecimal() {
+        BigDecimal number = withPoint();
+        return Math.max(number.scale(), number.precision() - number.scale()) <= MOST_DIGITS / 2;
+    }
+
     boolean isInStatedCast() {
         return enclosing.stream()
                 .anyMatch(each -> each.at("/type_expr/type_name").asText().matches("(?i)double|float8"));

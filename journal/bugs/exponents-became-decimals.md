@@ -1,0 +1,17 @@
+# A number with an exponent became a decimal where that did harm
+
+Fixed before any release. Caused by the fix for [joined exponents](exponent-in-a-joined-query.md). Broke W10.
+
+**Found by** an independent model tester of that fix.
+
+**How it showed.** A recursive query that halved `1e0`, and compared each step with a `float`, gave 0.5, 0.3 and 0.2.
+`kg < coalesce(most, 1e308)` was refused, and the square of a selected `1e9` overflowed.
+
+**Cause.** Every selected exponent that met a float became a decimal. A recursive query casts all its rows to the type of the first, and a decimal has less range than a double.
+
+**Fix.** The number stays a double if a recursive statement would cast other values to its decimal type.
+It also does if it is too long for a decimal or is computed with, as long as no selected or compared number needs its float, as `0.1` does.
+
+**Test.** `ExactLiteralsTest.aRecursionThatStartsFromAnExponentIsNotRounded` and `anExponentThatMissesNoFloatStaysADouble`.
+
+**Cost.** Such a column is compared as any computed `double` is. Beside a `0.1`, a selected `1e308` is still refused, and a product of decimals can still overflow, which fails the statement.
