@@ -10,6 +10,7 @@ import dev.ledgerline.rows.data.FileFeed;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
+import dev.ledgerline.rows.data.UniqueKeys;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.StreamedTable;
 import java.util.ArrayList;

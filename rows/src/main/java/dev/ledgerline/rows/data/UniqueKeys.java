@@ -1,4 +1,4 @@
-package dev.ledgerline.rows.query;
+package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -7,7 +7,7 @@ import dev.ledgerline.rows.duck.Sql;
 import java.util.List;
 
 /** Gives a key that a stored map has twice its last value, as Parquet's format says. DuckDB reads both, and fails later. */
-final class UniqueKeys {
+public final class UniqueKeys {
     private static final String LAST_ENTRIES = """
             CASE WHEN list_unique(map_keys(%1$s)) = cardinality(%1$s) THEN map_entries(%1$s)
                 ELSE list_filter(map_entries(%1$s), lambda entry$, place$:
@@ -16,7 +16,7 @@ final class UniqueKeys {
     private UniqueKeys() {}
 
     /** Of a query with these columns. */
-    static String in(String select, List<Field> columns) {
+    public static String in(String select, List<Field> columns) {
         List<Field> withMaps =
                 columns.stream().filter(column -> hasMap(column.type())).toList();
         String replaced = Sql.list(
