@@ -121,14 +121,15 @@ public final class Head {
 
     /**
      * Like {@link #ahead}, for a read that has waited since {@code arrivedNanos}. Any proof that began after that serves it, so
-     * a backlog of reads costs the store nothing. Slots beyond the proven one were confirmed later still.
+     * a backlog of reads costs the store nothing. Slots beyond the proven one were confirmed later still, except in a
+     * directory, where the sequencer may not have been told of them yet.
      */
     public <T> T aheadSince(long arrivedNanos, Function<TableState, T> work) {
         Proof proof = lastProof.get();
         TableState known = peek();
         boolean isProven = proof != null
                 && proof.begunNanos - arrivedNanos > 0
-                && known.slot() >= proof.slot
+                && (storage.store().isRemote() ? known.slot() >= proof.slot : known.slot() == proof.slot)
                 && !check.isStopped();
         return isProven ? work.apply(known) : ahead(work);
     }

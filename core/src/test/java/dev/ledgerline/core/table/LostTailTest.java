@@ -4,6 +4,7 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.catalog.Catalog;
@@ -12,6 +13,7 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,29 @@ class LostTailTest {
         late.assertCurrent();
         sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
             assertThat(early.version()).isEqualTo(2);
+            loseLastSlot();
+
+            assertRefused(ErrorCode.CORRUPT, late::version);
+
+            cluster.store.objects().create(lostName, ByteBuffer.wrap(lostBytes));
+        });
+
+        sequencer.append(1);
+        assertThat(lostName).isNotEmpty();
+    }
+
+    @Test
+    void aSlotThatAQueuedReadServedBeforeItsSequencerIsMissedByTheOthers() {
+        Cluster.Node sequencer = start("a", false);
+        sequencer.append(1);
+        Cluster.Node early = start("b", false);
+        Cluster.Node late = start("c", false);
+        early.assertCurrent();
+        late.assertCurrent();
+        Table queued = early.table().forReadThatHasWaited(Duration.ofMinutes(1));
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
+            early.table().log().head().probe();
+            assertThat(queued.describe(At.newest()).version()).isEqualTo(2);
             loseLastSlot();
 
             assertRefused(ErrorCode.CORRUPT, late::version);
