@@ -54,6 +54,8 @@ class BacklogTest {
 
     @Test
     void butNotOnOneThatBeganBeforeItArrivedAndEndedAfter() {
+        // The first read of a process makes a proof of its own in any case.
+        follower.assertCurrent();
         follower.feedLink = delivery -> {
             byte[] word = delivery.arrive();
             follower.feedLink = Cluster.Delivery::arrive;
