@@ -55,7 +55,9 @@ final class EarlierRows {
                 places.isEmpty() && rows.isEmpty() ? Provenance.memory(table) : Provenance.memoryUpToNow(table);
         List<TableMemory.Held> looks = new ArrayList<>(
                 takesUnlistedRows ? memory.copies().at(places) : memory.copies().latestAt(places));
-        if (looks.isEmpty() && takesUnlistedRows && !places.isEmpty()) {
+        if (takesUnlistedRows
+                && !places.isEmpty()
+                && memory.copies().certainAt(places).isEmpty()) {
             looks.addAll(memory.copies().anywhere());
             looks.addAll(memory.latestBehind(ANY_COLLECTED));
         }

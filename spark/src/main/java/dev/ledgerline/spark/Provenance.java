@@ -128,7 +128,10 @@ final class Provenance extends SparkListener {
         if (memory.isScanned()) {
             SparkContext spark = SparkSession.active().sparkContext();
             catchUp(spark);
-            RunningStatement.enclosingBatch().ifPresent(of(spark)::noteStreamed);
+            RunningStatement.enclosingBatch().ifPresent(batch -> streamedBy(batch).stream()
+                    .filter(table::isSameTable)
+                    .forEach(read -> memory.copies()
+                            .streaming(batch.queryId(), of(spark).filledBy(batch, read), read.version())));
         }
         return memory;
     }
@@ -358,7 +361,9 @@ final class Provenance extends SparkListener {
                 }
             }
             if (end.executionFailure().isEmpty() && end.qe() instanceof IncrementalExecution batch) {
-                noteStreamed(batch);
+                for (TableRef read : streamedBy(batch)) {
+                    memoryOf(read).copies().streamed(batch.queryId(), filledBy(batch, read), read.version());
+                }
                 filledByBatch.remove(batch.queryId().toString());
             }
             if (end.executionFailure().isEmpty() && !(end.qe() instanceof IncrementalExecution)) {
@@ -407,19 +412,21 @@ final class Provenance extends SparkListener {
         }
     }
 
-    private void noteStreamed(IncrementalExecution batch) {
-        Set<Source.Stored> filled =
-                new HashSet<>(filledByBatch.getOrDefault(batch.queryId().toString(), Set.of()));
-        for (var scan : Trees.nodes(batch.analyzed(), StreamingDataSourceV2ScanRelation.class)) {
-            if (scan.stream() instanceof TableStream stream && scan.endOffset().isDefined()) {
-                Places.sinkOf(batch).ifPresent(filled::add);
-                TableRef table = stream.readBy(scan.endOffset().get());
-                List<Source.Stored> others = filled.stream()
-                        .filter(place -> !place.equals(Places.of(table)))
-                        .toList();
-                memoryOf(table).copies().streamed(batch.queryId(), others, table.version());
-            }
-        }
+    private static List<TableRef> streamedBy(IncrementalExecution batch) {
+        return Trees.nodes(batch.analyzed(), StreamingDataSourceV2ScanRelation.class).stream()
+                .flatMap(scan -> scan.stream() instanceof TableStream stream
+                                && scan.endOffset().isDefined()
+                        ? Stream.of(stream.readBy(scan.endOffset().get()))
+                        : null)
+                .toList();
+    }
+
+    private List<Source.Stored> filledBy(IncrementalExecution batch, TableRef source) {
+        return Stream.concat(
+                        filledByBatch.getOrDefault(batch.queryId().toString(), Set.of()).stream(),
+                        Places.sinkOf(batch).stream())
+                .filter(place -> !place.equals(Places.of(source)))
+                .toList();
     }
 
     /** What the program may have got rows of. An observation gives it some whatever the action is. */

@@ -42,7 +42,7 @@ final class TableMemory {
         /** Whether an overwrite or a MERGE that may rest on it has been let through. */
         volatile boolean isUsed;
 
-        private boolean isRefused;
+        volatile boolean isRefused;
 
         /** Up to these versions, other writers are known to have changed none of its rows, and to have added none. */
         volatile long unchangedUntil;
@@ -130,14 +130,12 @@ final class TableMemory {
 
     /** The program has got rows from this place, and so from the reads that were copied there. */
     void collectedFrom(Source.Stored place) {
-        copies.latestAt(List.of(place)).forEach(copy -> add(copy.look()));
+        copies.certainAt(List.of(place)).forEach(copy -> add(copy.look()));
     }
 
-    /** These rows have been written to a place, which so holds a copy of the reads behind them. */
+    /** These rows have been written to a place, which so may hold a copy of the reads behind them. */
     void stored(Collection<Source.Untraced> rows, Source.Stored place) {
-        for (Held read : latestBehind(rows)) {
-            copies.made(place, Look.unannounced(Source.Way.DRIVER, read.look.version(), read.look.where(), null));
-        }
+        copies.suspected(place, latestBehind(rows));
     }
 
     /**

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that come back from files, or from another table, undo nothing that others have written since they were copied. */
@@ -321,6 +322,60 @@ class CopiesTest extends OnSpark {
     }
 
     @Test
+    void aJobThatLogsItsRunsGoesOnOnceItHasReadAgain() throws Exception {
+        Runnable job = loggedRun(() -> overwriteFrom(plainRow()));
+        job.run();
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, job);
+        job.run();
+
+        assertThat(ReadsOfTheTargetTest.ids(table)).containsExactly(9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INTO, 7", "OVERWRITE, 1"})
+    void itsLogStopsNoLoadOfOtherRows(String mode, int rows) throws Exception {
+        String source = write(spark.sql("SELECT 9 id, 'z' part"), "unrelated");
+        Runnable job = loggedRun(() ->
+                sql("INSERT " + mode + " " + table + " SELECT * FROM " + (mode.equals("INTO") ? plainRow() : source)));
+        job.run();
+        Path more = Files.writeString(folder.resolve("more.csv"), "id,part\n4,d\n");
+        product.output("merge", Jobs.clientOf(table).name(), "--source", more.toString(), "--on=id");
+
+        job.run();
+
+        assertThat(spark.table(table).count()).isEqualTo(rows);
+    }
+
+    @Test
+    void aStagedFrameMayHoldACopyFromBeforeTheLastRead() throws Exception {
+        copyTo("for_pandas");
+        appendOutside(table, 4, "d");
+        spark.table(table).where("id > 3").collectAsList();
+        String staged = write(spark.table(plainRow()), "staged");
+
+        assertRefused(table, () -> overwriteFrom(staged));
+    }
+
+    @Test
+    void aBatchThatFailsLeavesItsCopyAsOldAsItWas() throws Exception {
+        String log = newTable();
+        spark.table(log).collectAsList();
+        String copy = folder.resolve("staged").toString();
+        VoidFunction2<Dataset<Row>, Long> stage = (batch, number) -> {
+            spark.table(plainRow()).writeTo(log).append();
+            batch.where("assert_true(id <> 4) IS NULL").write().mode("append").parquet(copy);
+        };
+        stream().foreachBatch(stage).start().awaitTermination();
+        appendOutside(table, 4, "d");
+        assertThatThrownBy(() -> stream().foreachBatch(stage).start().awaitTermination())
+                .hasStackTraceContaining("USER_RAISED_EXCEPTION");
+
+        assertRefused(table, () -> overwriteFrom("parquet.`" + copy + "`"));
+    }
+
+    @Test
     void aCopyThatIsOlderThanTheJobsReadIsGuardedToo() throws Exception {
         Path copy = Files.writeString(folder.resolve("older.csv"), "7,a\n");
         Files.setLastModifiedTime(copy, FileTime.from(Instant.now().minusSeconds(60)));
@@ -385,6 +440,20 @@ class CopiesTest extends OnSpark {
             }
         }
         return "parquet.`" + folder.resolve("staged") + "`";
+    }
+
+    private Runnable loggedRun(Runnable load) {
+        String log = write(spark.table(plainRow()), "log");
+        return () -> {
+            spark.table(log).collectAsList();
+            spark.sql("SELECT sum(id) FROM " + table).collectAsList();
+            load.run();
+            write(spark.table(plainRow()), "log");
+        };
+    }
+
+    private static String plainRow() {
+        return viewOf(List.of(RowFactory.create(9, "z")));
     }
 
     private void insertMissingFrom(String source) {
