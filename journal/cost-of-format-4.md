@@ -45,3 +45,13 @@ A merge now takes up to a second longer. The distant p99 of 447 was not traced.
 | Peak resident memory, MiB | 904, 906, 918 | 904, 902, 912 |
 
 Commits and small plans now miss their target of 20 ms.
+
+## With shared proofs and large slots
+
+The job of 6M files ran on the distant store, alternately at `70efe6d1` and `86afbb62`. All 6,901 answers of each run were right. Only these figures were kept.
+
+| | Before | After |
+| --- | --- | --- |
+| Commits, p50 | 82, 84, 84 | 139, 138, 141 |
+| Commits, p99 | 141, 139, 141 | 213, 218, 222 |
+| Peak resident memory, MiB | 808, 775, 783 | 810, 814, 798 |

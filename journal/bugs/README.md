@@ -93,6 +93,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
 - [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
+- [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
 - [Spark committed a map with a key twice](map-with-a-key-twice.md)
@@ -133,6 +134,8 @@ None of these has a test. They come on top of the known issues that have no link
 | Security | A chain that ends with two authorities is refused. The line `write TOKEN#note` revokes that token | Seen once; read |
 | Spark | `REPLACE WHERE p = 1` takes rows with `p = 2`. `DELETE` through a view of a cached frame gives Spark's `INTERNAL_ERROR` | Seen |
 | Spark | If an overwrite reads one fresh copy of its target, its other sources may go unguarded | Read |
+| Spark | A `foreachBatch` that fills over 1,000 folders may have overwrites refused. An overwrite that unites a short feed with a moved copy may go unguarded | Read |
+| Delta | A data file that arrives after its import, or that a commit adds with `root`, gets no spare. A reused path keeps its stale copy if the new file has the same size and an old date | Read |
 | Engines | Trino refused an `int` column that DuckDB wrote as Parquet V2. PyIceberg fails to append a NaN partition value | Seen |
 | Commits | Keys that are kept for good grow without bound | Read |
 | Commits | A fresh position got `stale` just after a recovery | Seen once |
@@ -205,6 +208,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A drop and a rename ignored a position that the log lacked](drop-ignored-a-position.md)
 - [A dropped column's values came back after an export](export-revived-a-dropped-column.md)
 - [A failed `stat` was taken for a lost slot](failed-stat-taken-for-absence.md)
+- [A failed micro-batch made its stream's copy count as new](spark-failed-batch-renewed-its-copy.md)
 - [A few plans on long partition values ended the coordinator](plans-on-long-partition-values.md)
 - [A float's own spelling missed its row at a tie](float-at-a-tie-missed-its-row.md)
 - [A follower served less than another had, after a slot in flight was lost](follower-went-behind-a-served-slot.md)
@@ -215,6 +219,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A key set missed files on the other side of a widening](key-set-across-a-widening.md)
 - [A key set on a binary or long partition value planned other partitions](key-set-planned-other-partitions.md)
 - [A keyed drop or rename that got `not_found` took the next table](refused-drop-took-the-next-table.md)
+- [A killed import left half-written copies for good](killed-import-left-half-copies.md)
 - [A killed import's copies stayed for good](import-copies-had-no-note.md)
 - [A killed merge and a changed column stopped all packing](dead-merge-stopped-packing.md)
 - [A landed write's late repeat was called unwritten](forgotten-write-was-called-unwritten.md)
@@ -235,6 +240,8 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A number became a float although it also met a wider column](float-spelling-spoiled-a-wider-column.md)
 - [A number with an exponent missed its float](exponent-missed-its-float.md)
 - [A number with an exponent missed its float as a query's column](exponent-in-a-joined-query.md)
+- [A plan named a copy that was never made](plan-named-a-copy-that-was-never-made.md)
+- [A queued read served a slot of which its sequencer had not been told](queued-read-served-an-untold-slot.md)
 - [A recovered table skipped two more versions after it was served](recovered-table-skipped-again.md)
 - [A recovery that an earlier release had prepared dropped commits](old-unpublished-recovery-dropped-commits.md)
 - [A recovery under a renamed table's name lost Kafka Connect's records](recovery-took-a-sinks-name.md)
@@ -254,6 +261,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A slow Spark merge erased a column that was added meanwhile](spark-slow-merge-erased-a-new-column.md)
 - [A small handle served more than once](small-handle-serves-twice.md)
 - [A sound fence was logged as damaged](sound-fence-was-logged-as-damaged.md)
+- [A Spark job's log of its runs counted as a copy of its target](spark-run-log-counted-as-a-copy.md)
 - [A Spark overwrite from a variable or an observation removed an append](spark-variables-and-observations-lost-an-append.md)
 - [A Spark overwrite from the table's own feed removed an append](spark-overwrite-from-its-own-feed.md)
 - [A Spark stream through Iceberg overwrote a committed file](iceberg-stream-overwrote-a-committed-file.md)
@@ -284,11 +292,13 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [An Iceberg append of empty lists was refused for a type that fits](iceberg-refused-shorts-in-empty-lists.md)
 - [An Iceberg partition value out of range gave an internal error](iceberg-partition-out-of-range.md)
 - [An import by a command of format 2 was confirmed after the upgrade, but not served](old-import-after-the-migration.md)
+- [An import kept the copy of a path's earlier file](import-kept-a-stale-copy.md)
 - [An import that Delta's log made fail secured no earlier file](refused-import-linked-nothing.md)
 - [An import trusted an empty or rewritten log file](import-trusted-log-files.md)
 - [An imported file could be added after vacuum had deleted its last link](vacuumed-spare-was-added-again.md)
 - [An imported partition in the repeated hour was an hour early](import-repeated-hour.md)
 - [An overtaken import reported a version with later rows](overtaken-import.md)
+- [An upgraded import was planned under its copies](upgraded-import-was-planned-under-its-copies.md)
 - [Backups kept a file's damaged copy after the file was mended](backups-kept-a-file-that-was-mended.md)
 - [Commands changed a literal to fit its type](literals-lost-offsets-and-digits.md)
 - [Commands rounded a literal that was not itself an operand](literals-rounded-out-of-sight.md)
@@ -359,6 +369,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [Spark's feed invented updates of rows with a NaN](spark-feed-invented-updates-of-nan.md)
 - [Spark's NOT IN skipped rows of a widened column](spark-not-in-on-a-narrower-file.md)
 - [Stale blocks in a spill passed their checksums](stale-spill-passed-its-checksums.md)
+- [The backlog of a failover outlasted its fault](backlog-outlasted-its-fault.md)
 - [The feed from the version just before a recovery gave all files as new](feed-across-a-recovery.md)
 - [The feed of rows missed a zero's sign, and Python's saw a NaN's](feed-missed-the-sign-of-zero.md)
 - [The first backup after an upgrade closed the way back](nightly-backup-closed-the-way-back.md)

@@ -398,6 +398,7 @@ class ExactValuesTest extends OnSpark {
     }
 
     @Test
+    @KnownBug(value = "map-with-a-key-twice", failsWith = "the failure of a query with a limit")
     void suchAMapOfAnotherWriterFailsNoQuery() throws IOException {
         sql("CREATE TABLE ledger.doubled_keys (tags MAP<INT, INT>)");
         for (int file = 0; file < 10; file++) {

@@ -10,7 +10,6 @@ import dev.ledgerline.rows.data.FileFeed;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
-import dev.ledgerline.rows.data.UniqueKeys;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.StreamedTable;
 import java.util.ArrayList;
@@ -73,7 +72,7 @@ final class TableRows implements AutoCloseable {
                     return String.join(
                             " UNION ALL ",
                             CountedRows.select(engine, definition, summary.counted()),
-                            scanOf(engine, fetched),
+                            FileScan.of(engine, definition, fetched),
                             rowsOf(others));
                 });
     }
@@ -122,11 +121,7 @@ final class TableRows implements AutoCloseable {
 
     private String atOnce(List<DataFile> files) {
         filesRead.addAndGet(files.size());
-        return scanOf(engine, folder.fetch(files, engine.scratch()));
-    }
-
-    private String scanOf(Engine reader, List<LocalFile> files) {
-        return UniqueKeys.in(FileScan.of(reader, definition, files), definition.schema());
+        return FileScan.of(engine, definition, folder.fetch(files, engine.scratch()));
     }
 
     private String inWaves(Iterable<DataFile> files, long likelyBytes) {
@@ -151,7 +146,8 @@ final class TableRows implements AutoCloseable {
             return wave.isEmpty()
                     ? null
                     : new StreamedTable.Piece(
-                            "FROM (" + scanOf(reader, wave) + ") WHERE " + use.rowFilter(), () -> feed.release(wave));
+                            "FROM (" + FileScan.of(reader, definition, wave) + ") WHERE " + use.rowFilter(),
+                            () -> feed.release(wave));
         }
 
         @Override

@@ -19,7 +19,6 @@ import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
-import dev.ledgerline.rows.data.UniqueKeys;
 import dev.ledgerline.rows.duck.Engine;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,20 +151,16 @@ public final class Task {
             if (note != null) {
                 rule.addMatchedRows(note);
             } else {
-                forEachBatch(other, files -> matches(rule, files));
+                forEachBatch(other, files -> rule.matches(FileScan.withFileNumbers(engine, table, files)));
             }
         }
         long newRows = rule.skipUnwanted();
         insertedRows = store(FileWriter.requireRows(writer.write(rule.unmatched()), newRows));
     }
 
-    private String matches(RowRule rule, List<LocalFile> files) {
-        return rule.matches(UniqueKeys.in(FileScan.withFileNumbers(engine, table, files), table.schema()));
-    }
-
     private void rewrite(RowRule rule, int number) {
         forEachBatch(number, files -> {
-            String matches = matches(rule, files);
+            String matches = rule.matches(FileScan.withFileNumbers(engine, table, files));
             List<Integer> touched = engine.list(
                     "SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(FileScan.FILE_NUMBER, matches),
                     row -> row.getInt(1));

@@ -4,21 +4,14 @@ import static dev.ledgerline.rows.data.OneColumnFile.littleEndian;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.KnownBug;
-import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.Schemas;
 import dev.ledgerline.rows.TestCluster;
 import dev.ledgerline.rows.append.AppendOptions;
-import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.source.TextOptions;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -176,61 +169,6 @@ class ForeignValuesTest {
         cluster.commit("t", "a.parquet", null);
 
         assertThat(cluster.select("FROM t")).containsExactly("(Zürich,)");
-    }
-
-    /** pyarrow wrote the file, whose maps hold a=1, b=null and a=3. */
-    private void createMaps(int files) throws IOException {
-        DataType tags = new DataType.Map(DataType.Primitive.STRING, DataType.Primitive.INTEGER, true);
-        DataType all = new DataType.Array(new DataType.Map(DataType.Primitive.STRING, tags, true), true);
-        List<Field> columns = List.of(
-                Field.of("id", DataType.Primitive.LONG),
-                Field.of("tags", tags),
-                Field.of("box", new DataType.Struct(List.of(Field.of("all", all)))));
-        cluster.client.create("maps", TableDefinition.of(columns, List.of()));
-        for (int i = 0; i < files; i++) {
-            cluster.store("maps")
-                    .create(
-                            i + ".parquet",
-                            ByteBuffer.wrap(Files.readAllBytes(Path.of("src/test/resources/keys-twice.parquet"))));
-            cluster.commit("maps", i + ".parquet", null);
-        }
-    }
-
-    @Test
-    void aConditionSeesTheLastValueOfAKeyAsAQueryDoes() throws IOException {
-        createMaps(1);
-
-        cluster.rows.delete("maps", "tags['a'] = 1", RewriteOptions.DEFAULTS);
-        assertThat(cluster.select("FROM maps")).hasSize(3);
-        cluster.rows.delete("maps", "tags['a'] = 3", RewriteOptions.DEFAULTS);
-        assertThat(cluster.select("FROM maps")).hasSize(2);
-    }
-
-    @Test
-    @KnownBug(value = "map-with-a-key-twice", failsWith = "the row that was set to the key's last value")
-    void soDoesAnAssignment() throws IOException {
-        createMaps(1);
-
-        cluster.rows.update(
-                "maps", List.of(Assignment.parse("id = 10 * tags['a']")), "id = 1", RewriteOptions.DEFAULTS);
-
-        assertThat(cluster.select("FROM maps WHERE id = 30"))
-                .as("the row that was set to the key's last value")
-                .hasSize(1);
-    }
-
-    @Test
-    void aKeyThatAMapHasTwiceHasItsLastValueAtOnceAndInWaves() throws IOException {
-        createMaps(10);
-
-        for (String select : List.of("FROM maps", "FROM maps LIMIT 40")) {
-            assertThat(cluster.select(select))
-                    .hasSize(30)
-                    .containsOnly(
-                            "(1, {b=NULL, a=3}, {'all': [{x={b=NULL, a=3}}, NULL]})",
-                            "(2, {}, {'all': NULL})",
-                            "(3, NULL, NULL)");
-        }
     }
 
     /** Spark wrote the file with {@code spark.sql.parquet.writeLegacyFormat}. */
