@@ -12,4 +12,6 @@ Fixed. Shown by `verification/finds/core/42`. Breaks B3 and F10.
 
 **Test.** `SpilledUploadTest.norIsOneWhoseFileIsRemovedOrReplacedUnderItsOpenHandle` and `noSpillHasThePathOfAnEarlierProcesses`.
 
+The script needed equal names, so another independent model tester adapted it. It still shows the bug on 1e27e48e.
+
 **Cost.** Two more opens of a local file for each upload.
