@@ -115,7 +115,7 @@ At a load of about 200 on 22 cores, `PromisesOnS3Test` once failed because its c
 
 ## After the backlog's causes
 
-[Seven more](backlog-outlasted-its-fault.md) were removed. **The check still fails.** Each run had ten cores of its own, and used them up, beside 22 busy ones. Little time went on waiting for the disk.
+[Seven more](backlog-outlasted-its-fault.md) were removed. **The check still fails on ten cores.** Each run had ten cores of its own, and used them up, beside 22 busy ones. Little time went on waiting for the disk.
 Only the first two ran to their end, and they broke no other promise. The others were not judged, and their memory was not checked.
 
 | Code | Seed, seconds | Longest wait after one fault | After all were wiped |
@@ -142,3 +142,14 @@ These causes were seen in stacks and logs, and remain:
 - One table in a failover can hold seven eighths of a lane.
 - A new process takes 1.3 to 3 s to read a table, and a second or more to fetch runs for its first commits.
 - Libraries keep some 20 MiB of the heap, where `Resources` allows for less. The collector takes 20 to 40% of a busy coordinator's time.
+
+## On quiet cores
+
+`verification/check/run local --partitions --minio PATH --seconds 170` ran three times in a row at `1f017462`, with its limits unchanged, on 32 cores that ran nothing else.
+No earlier commit ran so, so the cores and the fixes cannot be told apart.
+
+| Seed | Verdict | Longest wait | Peak memory |
+| --- | --- | --- | --- |
+| 91002 | every promise kept | 2.25 s | 243 MiB of 256 |
+| 70107 | every promise kept | 2.95 s | 242 MiB of 256 |
+| 91077 | **failed** | 8.49 s | 243 MiB of 256 |
