@@ -94,7 +94,7 @@ public final class MergeTracker {
 
     /** Returns the merge that the key has opened, now or before. */
     public RunId open(String tableId, Entry.MergeOpened merge, @Nullable Long checkedSlot) {
-        OpeningSearch search = new OpeningSearch(table.storage(), merge.id(), merge.key());
+        OpeningSearch search = new OpeningSearch(table.storage(), merge.attempt(), merge.key());
         long arrivedMillis = table.clock().latestMillis();
         AtomicReference<RunId> opened = new AtomicReference<>(merge.id());
         table.sequencer().submit(Proposal.of(search::prepare, draft -> {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges by key sets. Each step is taken by a new process, which knows only what the store holds. */
@@ -97,6 +98,35 @@ class KeySetMergesTest {
         assertThat(merges.open(request, "key").id()).isEqualTo(next);
         node.table().checkpoint(false);
         assertThat(table().merges().open(request, "key").id()).isEqualTo(next);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"key, true", "key, false", ", true", ", false"})
+    void aLateCopyOfAnOpeningFindsTheMergeThatEnded(String key, boolean committed) {
+        MergeRequest request = by(1050);
+        Node sequencer = cluster.start("sequencer");
+        commit(sequencer.table(), withKeys("d", 1), CommitOptions.NONE);
+        Node follower = cluster.start("follower");
+        Merges merges = sequencer.table().merges();
+        List<String> ended = new ArrayList<>();
+        follower.link = delivery -> {
+            follower.link = Cluster.Delivery::arrive;
+            delivery.arrive();
+            String id = States.newestOf(sequencer.table()).merges().get(0).id().toString();
+            merges.putResult(id, 0, KeyedFiles.build(merges.newResult(id), withKeys("merged", 1050)));
+            if (committed) {
+                merges.commit(id);
+            } else {
+                merges.abandon(id);
+            }
+            ended.add(id);
+            return delivery.arrive();
+        };
+
+        String answered = follower.table().merges().open(request, key).id();
+
+        assertThat(ended).containsExactly(answered);
+        assertThat(States.newestOf(sequencer.table()).merges()).isEmpty();
     }
 
     @Test
