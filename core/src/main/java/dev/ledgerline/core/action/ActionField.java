@@ -30,14 +30,14 @@ enum ActionField {
     }
 
     /** Refuses a near miss such as {@code data_change}, whose writer meant something that skipping it would lose. */
-    static @Nullable ActionField named(String name) {
+    static @Nullable ActionField named(String name, ActionSchema.Dialect dialect) {
         ActionField known = BY_NAME.get(name);
         if (known != null) {
-            return known;
+            return dialect.knows(known) ? known : null;
         }
         String letters = name.replace("_", "");
         for (ActionField field : ALL) {
-            if (field.jsonName.equalsIgnoreCase(letters)) {
+            if (field.jsonName.equalsIgnoreCase(letters) && dialect.knows(field)) {
                 throw badRequest("the field \"" + name + "\" is unknown. Spell it \"" + field.jsonName + "\".");
             }
         }

@@ -173,7 +173,8 @@ public final class ActionParser {
         flags = RowBatch.DATA_CHANGE;
         vector = null;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-            ActionField field = json.nextToken() == JsonToken.VALUE_NULL ? null : ActionField.named(name);
+            ActionField field =
+                    json.nextToken() == JsonToken.VALUE_NULL ? null : ActionField.named(name, schema.dialect);
             if (field == null) {
                 json.skipChildren();
             } else if (seen.add(field)) {

@@ -100,6 +100,11 @@ public final class ActionSchema {
         return new ActionSchema(table, Dialect.REPEAT);
     }
 
+    /** The same if that commit is of format 1 or 2: see {@link Dialect#REPEAT_WITHOUT_KEYS}. */
+    public static ActionSchema ofRepeatWithoutKeys(TableDefinition table) {
+        return new ActionSchema(table, Dialect.REPEAT_WITHOUT_KEYS);
+    }
+
     /** For the adds of a Delta Lake log: see {@link Dialect#DELTA_LOG}. */
     public static ActionSchema ofDeltaLog(TableDefinition table) {
         return new ActionSchema(table, Dialect.DELTA_LOG);
@@ -148,6 +153,8 @@ public final class ActionSchema {
         COMMIT,
         /** A commit whose key is known. An earlier release may have accepted spellings that are refused now. */
         REPEAT,
+        /** A repeat whose first copy was read when {@code keys} was a field like any unknown one, and skipped. */
+        REPEAT_WITHOUT_KEYS,
         /**
          * Columns go by their physical names. Nobody can correct a statistic any more, so one that is malformed, or
          * that some writers get wrong, is left out.
@@ -155,6 +162,14 @@ public final class ActionSchema {
         DELTA_LOG,
         /** Columns go by their names, and statistics are trusted as in {@link #DELTA_LOG}. */
         IMPORTED;
+
+        boolean isRepeat() {
+            return this == REPEAT || this == REPEAT_WITHOUT_KEYS;
+        }
+
+        boolean knows(ActionField field) {
+            return field != ActionField.KEYS || this != REPEAT_WITHOUT_KEYS;
+        }
 
         boolean isFromDelta() {
             return this == DELTA_LOG || this == IMPORTED;

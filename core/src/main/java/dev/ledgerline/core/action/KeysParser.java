@@ -82,6 +82,7 @@ final class KeysParser {
         }
         ActionSchema.Column column = kind == JsonToken.FIELD_NAME ? null : schema.columns.find(json.currentName());
         if (column == null
+                || !schema.dialect.knows(ActionField.KEYS)
                 || kind == JsonToken.VALUE_NULL
                 || !column.field.type().canBeKey()) {
             return skip(kind);

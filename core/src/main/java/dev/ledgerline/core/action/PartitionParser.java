@@ -34,7 +34,7 @@ final class PartitionParser {
     PartitionParser(ActionSchema schema, Slots slots) {
         this.partitions = schema.partitions;
         this.slots = slots;
-        this.checksSpelling = schema.dialect != ActionSchema.Dialect.REPEAT;
+        this.checksSpelling = !schema.dialect.isRepeat();
         starts = new int[partitions.columns.length];
         ends = new int[partitions.columns.length];
     }

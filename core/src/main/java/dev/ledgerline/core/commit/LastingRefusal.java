@@ -5,8 +5,10 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -21,16 +23,21 @@ import org.jspecify.annotations.Nullable;
  * copy that was held up would then land after its sender had deleted the files. Not thread-safe.
  *
  * <p>The receipt is under a hash of the key, the conditions and the numbers of actions, so the key is still free for a
- * request with other conditions.
+ * request with other conditions. That covers a copy in any spelling, and expires. An {@linkplain Sent#isUndated undated}
+ * request gets a second receipt, which is kept for good and covers only its own text.
  */
 final class LastingRefusal {
     /** Reasons quote paths, and a stream holds values of 4,096 bytes at most. */
     private static final int MAX_REASON_CHARS = 1300;
 
     private final String key;
-    private final boolean isUndated;
+    private final boolean isMerge;
     /** Null for a request that can have no other copy, and for one that could not be read. */
     private final @Nullable KeySearch search;
+
+    private final String textKey;
+    /** Null unless the request is undated. */
+    private final @Nullable KeySearch ofText;
 
     /** That format hashed the token's role too, which can change between copies. */
     private final @Nullable KeySearch ofFormatThree;
@@ -39,13 +46,18 @@ final class LastingRefusal {
 
     LastingRefusal(Storage storage, CommitRequest request) {
         // A merge has a key of its own, and can stay open for longer than keys are kept.
-        boolean isMerge = request.merge() != null;
+        this.isMerge = request.merge() != null;
         boolean mayHaveCopies = request.options().idempotencyKey() != null || request.checkedSlot() != null;
         boolean keyed = isMerge || (mayHaveCopies && request.objection() == null);
-        this.isUndated = isMerge || (request.sent() != null && request.sent().isUndated());
+        Sent sent = request.sent();
+        Long undatedText = keyed && sent != null && sent.isUndated() ? sent.text() : null;
         this.key = keyed ? keyOf(request, "") : "";
         long firstSlot = request.merge() == null ? 0 : request.merge().bornSlot();
-        this.search = keyed ? new KeySearch(storage, key, isUndated ? key : null, firstSlot) : null;
+        // Logs of format 4 may also keep an undated request's first receipt for good, and have no second.
+        boolean mayLast = isMerge || undatedText != null;
+        this.search = keyed ? new KeySearch(storage, key, mayLast ? key : null, firstSlot) : null;
+        this.textKey = undatedText == null ? "" : KeySearch.hash(LastingKeys.keyOf(key, undatedText));
+        this.ofText = undatedText == null ? null : new KeySearch(storage, textKey, textKey, 0);
         this.ofFormatThree = keyed && request.options().sender().onlyAppends()
                 ? new KeySearch(storage, keyOf(request, " append"))
                 : null;
@@ -90,6 +102,11 @@ final class LastingRefusal {
     /** Null unless the request has been refused by {@code state}. */
     @Nullable
     Receipt findIn(TableState state) {
+        Receipt found = ofText == null ? null : ofText.findIn(state.layout());
+        return found == null ? findAlikeIn(state) : found;
+    }
+
+    private @Nullable Receipt findAlikeIn(TableState state) {
         Receipt found = search == null ? null : search.findIn(state.layout());
         return found == null && ofFormatThree != null ? ofFormatThree.findIn(state.layout()) : found;
     }
@@ -98,7 +115,12 @@ final class LastingRefusal {
     List<Entry> decide(TableState draft, long timeMillis, Supplier<List<Entry>> decision) {
         Receipt earlier = findIn(draft);
         if (earlier != null) {
-            throw repeated(earlier, draft);
+            if (ofText == null || earlier.key().equals(textKey)) {
+                throw repeated(earlier, draft);
+            }
+            // Its sender is told the same, so this text too must never land.
+            decided = repeated(earlier, draft);
+            return List.of(new Entry.Refused(textKey, earlier.refusal().cause(), reasonOf(earlier), timeMillis, true));
         }
         try {
             return decision.get();
@@ -108,7 +130,11 @@ final class LastingRefusal {
                 throw e;
             }
             decided = e;
-            return List.of(new Entry.Refused(key, cause, storable(e.detail()), timeMillis, isUndated));
+            String reason = storable(e.detail());
+            Entry alike = new Entry.Refused(key, cause, reason, timeMillis, isMerge);
+            return ofText == null
+                    ? List.of(alike)
+                    : List.of(alike, new Entry.Refused(textKey, cause, reason, timeMillis, true));
         }
     }
 
@@ -134,12 +160,15 @@ final class LastingRefusal {
         return new String(cut.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
     }
 
+    private static String reasonOf(Receipt earlier) {
+        return Objects.requireNonNullElse(earlier.refusal().reason(), "Nothing was written.");
+    }
+
     private static LedgerlineException repeated(Receipt earlier, TableState draft) {
-        Outcome.Refused refusal = earlier.refusal();
-        ErrorCode code = refusal.cause().code();
+        ErrorCode code = earlier.refusal().cause().code();
         return new LedgerlineException(
                 code,
-                Objects.requireNonNullElse(refusal.reason(), "Nothing was written.")
+                reasonOf(earlier)
                         + " A request like this one was refused at version " + earlier.version()
                         + ", and their Idempotency-Key keeps that outcome. To try it anew, give it another key.",
                 null,

@@ -13,6 +13,7 @@ import dev.ledgerline.core.commit.ReadCheck;
 import dev.ledgerline.core.commit.WriteOutcome;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.LastingKeys;
+import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.sequence.TableLog;
@@ -75,12 +76,19 @@ final class Repeats {
         }
         columns = Objects.requireNonNullElse(columns, head.definition());
         return new Reading(
-                asStated(
-                        earlier == null ? ActionSchema.of(columns) : ActionSchema.ofRepeat(columns),
-                        options.schemaVersion()),
+                asStated(schemaFor(earlier, columns), options.schemaVersion()),
                 earlier != null && earlier.outcome().sent() == null && hadOneSchema(head, earlier)
                         ? Sent.ANY_SCHEMA
                         : columns.schemaId());
+    }
+
+    private static ActionSchema schemaFor(@Nullable Receipt earlier, TableDefinition columns) {
+        if (earlier == null) {
+            return ActionSchema.of(columns);
+        }
+        return earlier.outcome() instanceof Outcome.Unstated
+                ? ActionSchema.ofRepeatWithoutKeys(columns)
+                : ActionSchema.ofRepeat(columns);
     }
 
     /** For a receipt of an earlier format, which does not tell by which columns its commit was read. */

@@ -74,6 +74,22 @@ class ReleasedTablesTest {
         }
     }
 
+    /** Those releases skipped the field, so what they kept of a commit is the same with it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"474156d", "307fced9"})
+    void aRepeatIsKnownThoughItHasAPrivateFieldNamedKeys(String release) {
+        try (SampleTable sample = SampleTable.open(unzip(release))) {
+            for (String field : List.of(
+                    "\"keys\":{\"id\":[1,2]}",
+                    "\"keys\":[\"id\"]",
+                    "\"_Keys\":1",
+                    "\"keys\":{\"id\":[" + "1,".repeat(200_000) + "2]}")) {
+                String line = "{\"add\":{\"path\":\"saved\",\"size\":1," + field + "}}";
+                assertThat(send(sample, line, "saved commit", 1)).isEqualTo(CommitResult.at(4));
+            }
+        }
+    }
+
     /** The earlier release kept neither. */
     @Test
     void refusalsAndTombstonesLast() {

@@ -391,6 +391,30 @@ class OneOutcomeTest {
         assertRefused(ErrorCode.BAD_REQUEST, () -> addUndated("c"));
     }
 
+    @Test
+    void aLastingConflictLeavesItsKeyToOtherActions() {
+        assertRefused(ErrorCode.CONFLICT, () -> removeUndated("absent"));
+        outliveKeys();
+
+        assertThat(removeUndated("file-1")).isEqualTo(3);
+    }
+
+    @Test
+    void everyUndatedTextThatGotAConflictKeepsIt() {
+        assertRefused(ErrorCode.CONFLICT, () -> removeUndated("file-3"));
+        assertRefused(ErrorCode.CONFLICT, () -> removeUndated("file-4"));
+        sequencer.append(2);
+        outliveKeys();
+
+        assertRefused(ErrorCode.CONFLICT, () -> removeUndated("file-3"));
+        assertRefused(ErrorCode.CONFLICT, () -> removeUndated("file-4"));
+        assertThat(sequencer.files(At.newest())).containsKeys("file-3", "file-4");
+    }
+
+    private long removeUndated(String path) {
+        return TableFixture.commit(follower.table().forUndatedRequest(), Edit.remove(path), true, KEYED);
+    }
+
     private long addUndated(String path) {
         return TableFixture.commit(follower.table().forUndatedRequest(), Edit.add(path, 1), true, KEYED);
     }
