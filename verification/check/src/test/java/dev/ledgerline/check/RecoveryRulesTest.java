@@ -307,6 +307,34 @@ class RecoveryRulesTest {
         assertThat(broken()).containsExactly(Promise.SOUND);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {5, 6})
+    void anUnseenAppendStopsARepeatOnlyIfItsVersionIsLater(long stated) {
+        replace(5, 2);
+        plan("new", 5, 1L, 2L);
+        long start = time++;
+        events.add(new Offer(4, time++, "", NONE, NONE));
+        run(Job.APPEND, "4", 0, 6, NONE);
+        events.add(
+                new Run(start, time++, Job.REPLACE, "", 4, NONE, NONE, "", "has had commits after version " + stated));
+
+        assertThat(broken()).isEqualTo(stated < 6 ? Set.of() : Set.of(Promise.SOUND));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pass --discard new.", "has had commits after version 5,"})
+    void anUnansweredCommitStopsNoRepeatOnceAReadShowsThatItHadNotLanded(String said) {
+        replace(5, 2);
+        plan("new", 5, 1L, 2L);
+        events.add(new Offer(4, time++, "new", NONE, CHECKSUM));
+        refuse(commitOf(4), "new", 0, "no_answer");
+        events.add(new Run(time++, time++, Job.REPLACE, "", 4, NONE, NONE, "", said));
+        assertThat(broken()).doesNotContain(Promise.SOUND);
+
+        plan("new", 5, 1L, 2L);
+        assertThat(broken()).contains(Promise.SOUND);
+    }
+
     private void replace(long version, long copied) {
         run(Job.REPLACE, "", 0, version, copied);
         describe("new", version);

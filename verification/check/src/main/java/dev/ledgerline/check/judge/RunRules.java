@@ -9,14 +9,18 @@ import dev.ledgerline.check.history.Event.Offer;
 import dev.ledgerline.check.history.Event.Removal;
 import dev.ledgerline.check.history.Event.Run;
 import dev.ledgerline.check.history.History;
+import dev.ledgerline.check.history.Question;
+import dev.ledgerline.check.history.Question.Kind;
 import dev.ledgerline.check.judge.Holders.Holder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The promises about how the commands on the recovered name end. */
 record RunRules(History history, Holders holders, Contents contents, Verdict verdict) {
@@ -31,6 +35,8 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
     private static final long PATIENCE_MICROS = 60_000_000;
 
     private static final Pattern OVERTAKEN = Pattern.compile("has had commits after version (\\d+)");
+
+    private static final Set<Question> NEWEST = Set.of(Question.of(Kind.DESCRIBE), Question.of(Kind.PLAN));
 
     void check() {
         summarize();
@@ -111,24 +117,38 @@ record RunRules(History history, Holders holders, Contents contents, Verdict ver
             long version = Long.parseLong(overtaken.group(1));
             return holder.knownBefore(run.start()) <= version && mayHavePassed(holder, version, run.end());
         }
-        return run.said().contains("--discard " + holder.id) && mayHavePassed(holder, 0, run.end());
+        long first = holders.confirmedRecoveryOf(holder).map(Run::version).orElse(0L);
+        return run.said().contains("--discard " + holder.id) && mayHavePassed(holder, first, run.end());
     }
 
     /** Whether a commit that was sent by then may have become a later version of the table. */
     private boolean mayHavePassed(Holder holder, long version, long time) {
+        boolean hasRoom = mayHaveHadUnexplainedVersion(holder, version, time);
         return history.all(Offer.class).stream()
                 .filter(offer -> offer.time() <= time)
                 .anyMatch(offer -> contents.landingOf(offer.serial())
                         .map(landed -> landed.table().equals(holder.id) && landed.version() > version)
-                        .orElseGet(() -> mayHaveLandedUnseen(offer, holder)));
+                        .orElseGet(() -> hasRoom && mayHaveLandedUnseen(offer, holder, version)));
+    }
+
+    /** It cannot if a later read found the table short of the first version above this one that no commit accounts for. */
+    private boolean mayHaveHadUnexplainedVersion(Holder holder, long above, long time) {
+        long unexplained = LongStream.iterate(above + 1, version -> version + 1)
+                .filter(version -> !contents.logOf(holder).containsKey(version))
+                .findFirst()
+                .orElseThrow();
+        return holder.replies.stream()
+                .map(Exchange::call)
+                .filter(call -> call.start() > time && NEWEST.contains(call.question()))
+                .allMatch(call -> call.answer().version() >= unexplained);
     }
 
     /** A table can end before all of its log was read, and an append does not say which table it reached. */
-    private boolean mayHaveLandedUnseen(Offer offer, Holder holder) {
+    private boolean mayHaveLandedUnseen(Offer offer, Holder holder, long above) {
         if (offer.table().isEmpty()) {
             return history.all(Run.class).stream()
                     .filter(run -> run.job() == Job.APPEND && run.subject().equals(Long.toString(offer.serial())))
-                    .filter(Holders::mayHaveWritten)
+                    .filter(run -> run.status() == 0 ? run.version() > above : Holders.mayHaveWritten(run))
                     .anyMatch(run -> holders.during(run.start(), run.end()).contains(holder));
         }
         return offer.table().equals(holder.id)
