@@ -135,6 +135,11 @@ public final class Exchange implements Caller {
         return path;
     }
 
+    /** As it was sent. */
+    public String wholePath() {
+        return request.getHttpURI().getPath();
+    }
+
     public Parameters query() {
         return query;
     }

@@ -217,10 +217,11 @@ public final class IcebergCatalog {
     private void send(Exchange exchange, Table table, MarkedVersion version, Audience audience) {
         List<StreamMark> marks = version.sinks()
                 .marksShownUnder(TableName.parse(exchange.table()).table());
+        String token = audience.mayAppend() ? TableHandle.issue(exchange, version.info()) : null;
         ListingReply.sendUnframed(
                 exchange,
                 MediaTypes.JSON,
-                reader -> reader.accept(TableMetadata.load(table, version.info(), marks, audience, cache)));
+                reader -> reader.accept(TableMetadata.load(table, version.info(), marks, audience, token, cache)));
     }
 
     private static void requireOurs(@Nullable String namespace) {

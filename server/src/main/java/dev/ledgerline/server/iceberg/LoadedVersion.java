@@ -14,6 +14,7 @@ import org.eclipse.jetty.http.HttpCookie;
 /**
  * The table and the version that a client loaded last under a name. A request for a plan need name neither, but clients
  * return cookies. Each version has a cookie of its own, so the later of two loads counts whichever reply comes last.
+ * All tables of one catalog object share them, so what a {@link TableHandle} tells comes first.
  */
 final class LoadedVersion {
     private static final String PREFIX = "ledgerline-version-";
@@ -40,6 +41,7 @@ final class LoadedVersion {
     /** @param tables the path below which the request names the table */
     static void remember(Exchange exchange, String tables, TableInfo loaded) {
         String path = pathOf(exchange, tables);
+        TableHandle.of(exchange).ifPresent(handle -> handle.moveTo(exchange, path, loaded));
         String name = PREFIX + loaded.version();
         // A client takes in a reply's cookies one by one. So the last one stays, for its other threads' plans
         // meanwhile.
@@ -64,8 +66,12 @@ final class LoadedVersion {
     /** Empty for a client that keeps no cookies. Refuses one that has loaded only an earlier table of the name. */
     static Optional<At> of(Exchange exchange, TableInfo table) {
         List<HttpCookie> sent = sent(exchange);
-        Optional<At> loaded = versionsIn(sent, table).max(Long::compare).map(At::version);
-        if (loaded.isEmpty() && !sent.isEmpty()) {
+        Optional<TableHandle> handle = TableHandle.of(exchange);
+        Optional<At> loaded = handle.flatMap(own -> own.version(exchange))
+                .or(() -> versionsIn(sent, table).max(Long::compare).map(At::version));
+        boolean isOfAnother =
+                handle.filter(own -> !own.tableId().equals(table.id())).isPresent();
+        if (isOfAnother || (loaded.isEmpty() && !sent.isEmpty())) {
             throw LedgerlineException.badRequest("The table '" + exchange.table()
                     + "' has been dropped and created anew since it was loaded. Load it again.");
         }

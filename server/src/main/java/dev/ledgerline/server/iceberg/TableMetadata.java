@@ -72,12 +72,21 @@ final class TableMetadata {
             @Nullable OwnSnapshot own) {}
 
     /** The reply to "load table". Each version may have a schema of its own, so the schemas come last, one at a time. */
-    static Listing.Source load(Table table, TableInfo info, List<StreamMark> marks, Audience audience, Cache cache) {
+    static Listing.Source load(
+            Table table,
+            TableInfo info,
+            List<StreamMark> marks,
+            Audience audience,
+            @Nullable String token,
+            Cache cache) {
         TableMetadata metadata =
                 new TableMetadata(table, info, SchemaIds.upTo(table, info, cache), audience.isPyIceberg);
         ObjectNode reply = JsonNodeFactory.instance.objectNode();
         reply.put("metadata-location", locationOf(info, audience.own));
-        reply.putObject("config").put("scan-planning-mode", "server");
+        ObjectNode config = reply.putObject("config").put("scan-planning-mode", "server");
+        if (token != null) {
+            config.put("token", token);
+        }
         String stub = audience.mayAppend && StockAppend.isAllowedBy(info)
                 ? StubList.provide(info, metadata.specId, cache)
                 : null;

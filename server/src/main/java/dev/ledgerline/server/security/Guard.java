@@ -39,7 +39,7 @@ public final class Guard {
     public void check(Exchange exchange, Role needed) {
         refuseWebPages(exchange, needed);
         if (tokens != null && needed != Role.ANYONE) {
-            exchange.limitTo(authenticate(tokens, exchange.header("Authorization")));
+            exchange.limitTo(authenticate(tokens, exchange));
             Role role = exchange.access().role();
             if (!role.includes(needed)) {
                 throw forbidden("This needs a token with the role '" + needed + "', and this one has '" + role + "'.");
@@ -72,14 +72,24 @@ public final class Guard {
         return ownHosts.contains(host) || LOOPBACK.matcher(host).matches();
     }
 
-    private static Access authenticate(Tokens tokens, @Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+    static @Nullable String tokenOf(Exchange exchange) {
+        String authorization = exchange.header("Authorization");
+        return authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? authorization.substring(BEARER.length()).strip()
+                : null;
+    }
+
+    private static Access authenticate(Tokens tokens, Exchange exchange) {
+        String shown = tokenOf(exchange);
+        if (shown == null) {
             throw new LedgerlineException(
                     ErrorCode.UNAUTHORIZED,
                     "A token is needed. Send 'Authorization: Bearer TOKEN', or set LEDGERLINE_TOKEN for the command line.");
         }
-        String shown = authorization.substring(BEARER.length()).strip();
-        Access access = tokens.accessOf(shown);
+        DerivedToken derived = DerivedToken.shownIn(exchange);
+        Access access = derived != null && derived.reaches(exchange)
+                ? tokens.accessIf(derived::isSignedBy)
+                : tokens.accessOf(shown);
         if (access != null) {
             return access;
         }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +54,14 @@ public final class Tokens {
     @Nullable
     Access accessOf(String presented) {
         byte[] bytes = presented.getBytes(StandardCharsets.UTF_8);
+        return accessIf(token -> MessageDigest.isEqual(bytes, token));
+    }
+
+    @Nullable
+    Access accessIf(Predicate<byte[]> isShown) {
         Access access = null;
         for (Token token : tokens) {
-            if (MessageDigest.isEqual(bytes, token.bytes)
+            if (isShown.test(token.bytes)
                     && (access == null || token.access.role().includes(access.role()))) {
                 access = token.access;
             }
