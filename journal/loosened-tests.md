@@ -26,6 +26,19 @@ A design review listed the tests that had become less strict since 307fced9. A c
 | `HeldUpVacuum` | Stricter: the held-up batch always has all three files |
 | `VerifyBesideVacuumTest` | Run without its fix, it fails because verify calls the vacuumed file missing |
 
+A second checker, who wrote none of these changes, read them against 70efe6d1.
+
+| Change | Verdict |
+| --- | --- |
+| `FeedRacesTest` | As strict. A read's requests are still listed exactly, now with the end record. Losing the milestones leaves the last slot unconfirmed, as it was when these races were written |
+| `PipelineRacesTest` | As strict. No assertion changed. One test loses the milestones for the same reason, and one pauses at the end record, which is now the first step that stops a sequencer |
+| `TakeoverRacesTest` | As strict. The same pause moved, a method was renamed, and one race is new |
+| `LocalCommand` | As strict. It only gained `--vectors` |
+| `RowLoad` | As strict. The load without vectors is the same, and listings of merges are now recorded |
+| `PromisesTest` | Stricter. The first run has the same options and assertions, and a second has keys and vectors |
+| `RowRules` | Stricter. A failed merge excused "Packed nothing" for good, and now only until a listing shows it gone. A path that is added again is no longer excused by its earlier removal |
+| `RunRules` | Was looser: a commit that no feed had shown excused a recovery's `conflict`, whatever its version. Now an append's version must be later, and no later read may have found the table short of it. `RecoveryRulesTest.anUnseenAppendStopsARepeatOnlyIfItsVersionIsLater` and `anUnansweredCommitStopsNoRepeatOnceAReadShowsThatItHadNotLanded` fail without that |
+
 ## The model test
 
 It excuses an error only by its text, and compares whole reads exactly. But a pass shows less than it seems to:

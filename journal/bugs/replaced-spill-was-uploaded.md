@@ -13,5 +13,7 @@ Fixed. Shown by `verification/finds/core/42`. Breaks B3 and F10.
 **Test.** `SpilledUploadTest.norIsOneWhoseFileIsRemovedOrReplacedUnderItsOpenHandle` and `noSpillHasThePathOfAnEarlierProcesses`.
 
 The script needed equal names, so another independent model tester adapted it. It still shows the bug on 1e27e48e.
+The history has only the adapted script, so a later checker could not compare the two. Its trigger is stronger than the fault, since old files also get the new names, and it fails on `corrupt` whatever the commit got.
+It depends on when the pause falls: it showed the bug in two of three runs on 1e27e48e, and not in one run on 70efe6d1. So one pass proves little, and the tests above are the guard.
 
 **Cost.** Two more opens of a local file for each upload.
