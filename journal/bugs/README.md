@@ -224,6 +224,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A killed merge and a changed column stopped all packing](dead-merge-stopped-packing.md)
 - [A landed write's late repeat was called unwritten](forgotten-write-was-called-unwritten.md)
 - [A landed write's repeat did not get its version](repeats-without-an-answer.md)
+- [A late copy of an opening reopened a merge by a key set](late-opening-reopened-a-merge.md)
 - [A late delete could take a backup's mended run](late-delete-took-a-mended-run.md)
 - [A listing missed the floor, and a sound table was stopped](listing-missed-the-floor.md)
 - [A marker that came back gave two commits one version](marker-that-came-back.md)
@@ -238,8 +239,8 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A new table took the folder of another's imported files](new-table-took-an-imported-root.md)
 - [A new table's only column was taken for a title](only-column-taken-for-a-title.md)
 - [A number became a float although it also met a wider column](float-spelling-spoiled-a-wider-column.md)
-- [A number with an exponent missed its float](exponent-missed-its-float.md)
 - [A number with an exponent missed its float as a query's column](exponent-in-a-joined-query.md)
+- [A number with an exponent missed its float](exponent-missed-its-float.md)
 - [A plan named a copy that was never made](plan-named-a-copy-that-was-never-made.md)
 - [A queued read served a slot of which its sequencer had not been told](queued-read-served-an-untold-slot.md)
 - [A recovered table skipped two more versions after it was served](recovered-table-skipped-again.md)
