@@ -1,6 +1,6 @@
 # One commit under a fast clock spoiled reads by time
 
-Fixed for every coordinator whose clock agrees with the store's. Broke R1.
+Fixed for reads by time and the history, at every coordinator whose clock agrees with the store's. Broke R1.
 
 **Found by** an independent model tester (`verification/finds/core/07`).
 
@@ -10,18 +10,19 @@ Fixed for every coordinator whose clock agrees with the store's. Broke R1.
 
 **Fix.** `Versions.at` goes on past the versions that the store got by the wanted time, and over two seconds before their own dates. Between two clocks that disagreed, the reader's decides.
 
-**What is left.** History shows the wrong dates. A coordinator that disagrees with the store cannot tell which is right, and goes by those dates. So does a read from before the date of a table's creation.
+**What is left.** A version's description and the feed of changes show the stored dates, by which streams' checkpoints tell a table from its copy. A coordinator that disagrees with the store cannot tell which is right, and goes by those dates. So does a read from before the date of a table's creation.
 
 | Considered, not built | Why not |
 | --- | --- |
-| Show the store's dates in the history | A request for each slot, also at each Iceberg load. A copy of the store would change them |
 | Date a commit by the store, or by the earlier clock | Two clocks cannot tell a fast machine from a slow store, which would then spoil reads that are right today |
 | Store a second date while clocks agree | Dates would fall after the wrong one, and reads by time search them in order |
 
-**Second reading.** An independent model reviewer finds that the argument holds for a lone coordinator that disagrees with the store, on the premise that there is no third clock. It does not hold for the history: the requests are only a cost, and a copy's later dates can be ignored.
-Left to try: show a slot's cached date from the store wherever `Versions.at` goes by it, and let the other coordinators' clocks break a tie.
+**The history.** `HistoryDates` shows the store's date of a slot wherever `Versions.at` goes by it, also in Iceberg's list of snapshots. A sequencer leaves out steps of its clock, so one slot of each term tells whether the others need asking for.
+That first broke Spark's streams, which kept a date from the history and compared it with the version's description after a restart. They now keep the description's, which never changes.
 
-**Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`.
-`WrongClockTest.theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock`, an expected failure, shows the future dates.
+Not tried: letting the other coordinators' clocks break a tie for one that disagrees with the store.
 
-**Cost.** A read by time searches the log once more, and asks for one slot's date.
+**Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`, `theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock` and those between them,
+and `ReadStreamTest.aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore`. `aDescriptionShowsNoFutureDateAfterOneCommitUnderAFastClock` is an expected failure.
+
+**Cost.** A read by time searches the log once more, and asks for one slot's date. A history asks for one date in each term, and for all in a term that began ahead. These are cached.

@@ -53,6 +53,25 @@ public record CommitInfo(
                 : CommitKind.COMMIT;
     }
 
+    /** The same with another date. */
+    public CommitInfo withTime(Instant other) {
+        return new CommitInfo(
+                version,
+                other,
+                operation,
+                author,
+                token,
+                added,
+                removed,
+                dataChange,
+                deletionVectors,
+                replaced,
+                mergeKey,
+                kind,
+                guarded,
+                effect);
+    }
+
     /** Whether it may have taken rows out of any file: by removing that, by a deletion vector, or by putting another in its place. */
     public boolean endsRows() {
         return effect == null

@@ -32,7 +32,7 @@ final class AppendedFiles {
 
     /** Fills the batch until it is full or has come to the stop. It ends before a change, and fails if it begins with one. */
     void fill() {
-        while (batch.room() > 0 && !batch.end().equals(stop)) {
+        while (batch.room() > 0 && !batch.end().place().equals(stop.place())) {
             long next = batch.end().version() + (batch.end().adds() > 0 ? 0 : 1);
             if (next > stop.version() || !take(commits.commit(next))) {
                 return;

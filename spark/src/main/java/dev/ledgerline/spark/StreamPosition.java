@@ -27,6 +27,10 @@ record StreamPosition(
         return new FileChanges.Place(version, adds);
     }
 
+    StreamPosition withTimeOf(StreamPosition other) {
+        return new StreamPosition(version, other.timeMillis, adds, nextPath);
+    }
+
     StreamPosition withNextPath(@Nullable String path) {
         return new StreamPosition(version, timeMillis, 0, path);
     }

@@ -10,6 +10,7 @@ import dev.ledgerline.spark.StreamOffset.Progress;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.streaming.MicroBatchStream;
@@ -142,7 +143,16 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
         if (!batch.files().isEmpty() || !batch.changes().isEmpty()) {
             requireSameColumns(batch.end().version());
         }
+        batch.reach(asDescribed(batch.end(), batch.start(), stop));
         latest = batch;
+    }
+
+    /** The history may correct a version's date, and only that of its description never changes. */
+    private StreamPosition asDescribed(StreamPosition position, StreamPosition... described) {
+        return position.withTimeOf(Stream.of(described)
+                .filter(known -> known.version() == position.version())
+                .findFirst()
+                .orElseGet(() -> StreamPosition.after(table.client().describe(At.version(position.version())))));
     }
 
     private void requireSameLog(Progress progress) {

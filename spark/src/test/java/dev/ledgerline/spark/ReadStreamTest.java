@@ -12,6 +12,7 @@ import dev.ledgerline.client.TableClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -272,14 +273,38 @@ class ReadStreamTest extends OnSpark {
         }
     }
 
+    @Test
+    void aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore() throws Exception {
+        create("redated", "1", "2");
+        TableClient table = client.table("redated");
+        FileTime early = FileTime.from(table.describe(At.version(0)).time().minusSeconds(2));
+        try (Stream<Path> slots = Files.walk(Path.of(table.describe().logLocation(), "log"))) {
+            for (Path slot : slots.toList()) {
+                Files.setLastModifiedTime(slot, early);
+            }
+        }
+        assertThat(table.history(2L, 1).get(0).time())
+                .isBefore(table.describe(At.version(1)).time());
+
+        Offset reached = StreamOffset.UNSTARTED;
+        for (int version = 1; version <= 2; version++) {
+            TableStream restarted = streamOf("redated", new StreamOptions("1", null, 1, Long.MAX_VALUE, false, false));
+            reached = restarted.latestOffset(reached, restarted.getDefaultReadLimit());
+            assertThat(restarted.readBy(reached).version()).isEqualTo(version);
+        }
+    }
+
     private static TableStream streamOf(String name, int files) {
+        return streamOf(name, new StreamOptions(null, null, files, Long.MAX_VALUE, false, false));
+    }
+
+    private static TableStream streamOf(String name, StreamOptions options) {
         LedgerlineTable table = new LedgerlineTable(
                 new Cluster(spark.conf().get("spark.sql.catalog.ledger.coordinator"), null),
                 name,
                 client.table(name).describe(),
                 LedgerlineTable.Purpose.READ);
-        return new TableStream(
-                table.ref(), table.layout(), new StreamOptions(null, null, files, Long.MAX_VALUE, false, false), null);
+        return new TableStream(table.ref(), table.layout(), options, null);
     }
 
     private static List<String> commitEntries(TableClient table, String prefix, int count) {

@@ -28,9 +28,9 @@ public record StoreDates(Store logFolder, RetentionClock clock) {
     }
 
     /** The store's date of a slot, if that is clearly earlier than its own. */
-    OptionalLong beforeOwnDate(Log log, Slot slot) {
-        return logFolder.storedMillis(log.nameOf(slot.number())).stream()
-                .filter(millis -> millis < slot.timeMillis() - 2 * RESOLUTION_MILLIS)
+    OptionalLong beforeOwnDate(Log log, long slot, long ownMillis) {
+        return logFolder.storedMillis(log.nameOf(slot)).stream()
+                .filter(millis -> millis < ownMillis - 2 * RESOLUTION_MILLIS)
                 .findAny();
     }
 

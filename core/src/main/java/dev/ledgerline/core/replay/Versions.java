@@ -16,7 +16,9 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -211,10 +213,26 @@ public final class Versions {
 
     /** A fast clock dates its commit, and all that follow until that date, too late. The store tells when they really came. */
     private long pastDatesAhead(TableState head, long found, long timeMillis) {
-        return lastWhere(
-                found, head.version(), found + 1, version -> dates.beforeOwnDate(log, slotOf(head, version)).stream()
-                        .anyMatch(millis -> millis <= timeMillis
-                                && newestAt(head, millis + RetentionClock.AGREEMENT_MILLIS) >= found));
+        return lastWhere(found, head.version(), found + 1, version -> cameBetween(head, version, found, timeMillis));
+    }
+
+    /** Whether the store got {@code version} ahead of its date, after version {@code found} was made, and by this time. */
+    private boolean cameBetween(TableState head, long version, long found, long timeMillis) {
+        Slot slot = slotOf(head, version);
+        return dates.beforeOwnDate(log, slot.number(), slot.timeMillis()).stream()
+                .anyMatch(millis ->
+                        millis <= timeMillis && newestAt(head, millis + RetentionClock.AGREEMENT_MILLIS) >= found);
+    }
+
+    /** The store's date of a slot, if {@link #at} goes by that. It does not where the store's clock was slow. */
+    OptionalLong arrivalAheadOfDate(TableState head, long slot, long ownMillis) {
+        return dates.beforeOwnDate(log, slot, ownMillis).stream()
+                .filter(millis -> {
+                    long latestMillis = millis + RetentionClock.AGREEMENT_MILLIS;
+                    long found = newestAt(head, latestMillis);
+                    return found >= 0 && found < head.version() && cameBetween(head, found + 1, found, latestMillis);
+                })
+                .findAny();
     }
 
     /** The slot that holds {@code version}, which must not have been cleaned up. */
@@ -239,7 +257,7 @@ public final class Versions {
 
     /** The same for a caller who knows that none lies before {@code earliestSlot}, which spares a search of the whole log. */
     public void forEach(TableState head, long after, long last, long earliestSlot, Consumer<Entry.Commit> reader) {
-        forEachWhile(head, after, last, earliestSlot, commit -> {
+        forEachWhile(head, after, last, earliestSlot, (slot, commit) -> {
             reader.accept(commit);
             return true;
         });
@@ -247,11 +265,11 @@ public final class Versions {
 
     /** Like {@link #forEach}, until {@code reader} returns false. */
     public void forEachWhile(TableState head, long after, long last, Predicate<Entry.Commit> reader) {
-        forEachWhile(head, after, last, 0, reader);
+        forEachWhile(head, after, last, 0, (slot, commit) -> reader.test(commit));
     }
 
-    private void forEachWhile(
-            TableState head, long after, long last, long earliestSlot, Predicate<Entry.Commit> reader) {
+    void forEachWhile(
+            TableState head, long after, long last, long earliestSlot, BiPredicate<Slot, Entry.Commit> reader) {
         if (after >= last) {
             return;
         }
@@ -265,7 +283,7 @@ public final class Versions {
             }
             for (Entry.Commit commit : slot.isVoidAfter(term.get()) ? List.<Entry.Commit>of() : slot.commits()) {
                 if (commit.version() == reached.get() + 1 && commit.version() <= last) {
-                    reached.set(reader.test(commit) ? commit.version() : last);
+                    reached.set(reader.test(slot, commit) ? commit.version() : last);
                 }
             }
             next.incrementAndGet();

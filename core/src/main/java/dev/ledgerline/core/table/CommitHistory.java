@@ -6,6 +6,7 @@ import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DefinitionSize;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.replay.HistoryDates;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
@@ -91,7 +92,8 @@ final class CommitHistory {
         if (first == 0 && last >= 0) {
             commits.push(creationInfo(head));
         }
-        table.versions().forEach(head, Math.max(0, first - 1), last, commit -> commits.push(commit.info()));
+        HistoryDates.read(table.storage(), table.versions(), head, Math.max(0, first - 1), last)
+                .forEach(commits::push);
         return List.copyOf(commits);
     }
 

@@ -13,6 +13,7 @@ import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -169,15 +170,63 @@ class WrongClockTest {
     }
 
     @Test
-    @KnownBug(value = "fast-clock-spoiled-reads-by-time", failsWith = "the date of a commit under a right clock")
-    void theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock() {
+    void eachDateInTheHistoryFindsItsVersionAlsoOnceTheWrongDateHasPassed() {
+        cluster.clock.advance(Duration.ofMinutes(1));
+        cluster.clock.setWrongBy(Duration.ofSeconds(150));
+        cluster.start().append(1);
+        cluster.clock.setWrongBy(Duration.ZERO);
+        node = cluster.start();
+        for (int i = 0; i < 4; i++) {
+            cluster.clock.advance(Duration.ofMinutes(1));
+            node.append(1);
+        }
+
+        for (int limit : List.of(1, 3, 6)) {
+            assertThat(node.table().history(Long.MAX_VALUE, limit))
+                    .hasSize(limit)
+                    .allSatisfy(commit -> assertThat(node.table()
+                                    .describe(At.timestamp(commit.time()))
+                                    .version())
+                            .isEqualTo(commit.version()));
+        }
+    }
+
+    @Test
+    void aStoreThatWasSlowBackdatesNothingInTheHistory() {
+        cluster.clock.advance(Duration.ofMinutes(5));
+        node.append(1);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        cluster.store.setClock(() -> cluster.clock.nowMillis() - 180_000);
+        cluster.start().append(1);
+        cluster.store.setClock(cluster.clock::nowMillis);
+
+        Table table = cluster.start().table();
+        assertThat(table.history(Long.MAX_VALUE, 1).get(0).time())
+                .isEqualTo(table.describe(At.newest()).time());
+    }
+
+    @Test
+    @KnownBug(value = "fast-clock-spoiled-reads-by-time", failsWith = "the date of a version under a right clock")
+    void aDescriptionShowsNoFutureDateAfterOneCommitUnderAFastClock() {
+        commitAfterOneUnderAFastClock();
+
+        assertThat(node.table().describe(At.newest()).time())
+                .as("the date of a version under a right clock")
+                .isBeforeOrEqualTo(Instant.ofEpochMilli(cluster.clock.nowMillis()));
+    }
+
+    private void commitAfterOneUnderAFastClock() {
         cluster.clock.setWrongBy(MONTH);
         cluster.start().append(1);
         cluster.clock.setWrongBy(Duration.ZERO);
         cluster.clock.advance(Duration.ofMinutes(1));
         node = cluster.start();
-
         node.append(1);
+    }
+
+    @Test
+    void theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock() {
+        commitAfterOneUnderAFastClock();
 
         assertThat(node.table().history(Long.MAX_VALUE, 1).get(0).time())
                 .as("the date of a commit under a right clock")
