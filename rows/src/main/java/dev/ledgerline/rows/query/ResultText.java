@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.ledgerline.rows.duck.Scratch;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.source.CsvSpelling;
+import dev.ledgerline.rows.source.PrintedLines;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -28,6 +29,7 @@ final class ResultText {
     private final Writer out;
     private final Scratch scratch;
     private final CsvSpelling csv;
+    private final PrintedLines csvLines = new PrintedLines();
 
     /** A column of the result. */
     record Column(String name, ResultType type) {
@@ -105,9 +107,13 @@ final class ResultText {
         String nulls = nullsAsCsv();
         while (rows.next()) {
             String line = rows.getString(1);
-            out.append(format == OutputFormat.CSV && isOfNulls(line) ? nulls : line)
-                    .append('\n');
+            if (format == OutputFormat.CSV) {
+                csvLines.write(isOfNulls(line) ? nulls : line, out);
+            } else {
+                out.append(line).append('\n');
+            }
         }
+        csvLines.finish(out);
     }
 
     /** Only the header can tell a row of null texts from an empty one, so the rows wait until one comes, or none. */
@@ -118,7 +124,7 @@ final class ResultText {
             while (!hasNulls && rows.next()) {
                 String line = rows.getString(1);
                 hasNulls = isOfNulls(line);
-                lines.append(line).append('\n');
+                csvLines.write(line, lines);
             }
         }
         out.append(csv.header(hasNulls)).append('\n');

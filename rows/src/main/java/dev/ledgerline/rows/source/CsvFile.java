@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile extends TextFile {
     private static final int SAMPLE_ROWS = 50;
     private static final int UNNAMED = -1;
+    private static final String SUMS_UP =
+            "seems to sum up the rows above it. Pass --total-rows skip, or --total-rows keep if the row is data.";
     private static final Pattern COMMENT = Pattern.compile("#|sep=");
 
     private final Function<String, Optional<Field>> find;
@@ -119,6 +122,8 @@ final class CsvFile extends TextFile {
         return new CsvReader(text(), separator, options.csv().quotes(), trims);
     }
 
+    private record HeldRow(long line, List<@Nullable String> cells) {}
+
     /** One reading of the rows under the header. */
     private final class Body {
         private final CsvReader rows;
@@ -134,6 +139,11 @@ final class CsvFile extends TextFile {
         private final Cells.Blank quotedBlank;
 
         private TotalRows.@Nullable Lines linesOfTotals;
+
+        private final ColumnSums sums = new ColumnSums();
+
+        /** A row of sums without a known label, which is data if another row follows it. */
+        private @Nullable HeldRow held;
 
         /** @param rows at the header */
         Body(CsvReader rows, Cells cells) throws IOException {
@@ -183,7 +193,7 @@ final class CsvFile extends TextFile {
                 }
                 List<@Nullable String> row = rows.cells();
                 if (isEmpty(row) ? keepsEmpty(row) : isData(row) && !skipsAsTotal(row)) {
-                    pass(row);
+                    passOrHold(row);
                 } else if (row.size() > 1 || columns.length == 1) {
                     skippedRows++;
                 }
@@ -192,6 +202,40 @@ final class CsvFile extends TextFile {
                 line = strays.doubtfulLine();
                 throw StrayQuotes.refusal();
             }
+            if (held != null && options.csv().totalRows() == Doubtful.REFUSE) {
+                line = held.line;
+                throw new BadValue("this row " + SUMS_UP);
+            }
+            skippedRows += held == null ? 0 : 1;
+        }
+
+        private void passOrHold(List<@Nullable String> row) {
+            passHeld();
+            if (options.csv().totalRows() != Doubtful.KEEP && sums.add(row) && !isQuotedAsData(firstValueIn(row))) {
+                held = new HeldRow(line, new ArrayList<>(row));
+            } else {
+                pass(row);
+            }
+        }
+
+        private static int firstValueIn(List<@Nullable String> row) {
+            return (int) row.stream().takeWhile(Objects::isNull).count();
+        }
+
+        private void passHeld() {
+            if (held != null) {
+                line = held.line;
+                pass(held.cells);
+                line = rows.line();
+                held = null;
+            }
+        }
+
+        private boolean isQuotedAsData(int label) {
+            return options.csv().totalRows() == Doubtful.REFUSE
+                    && mayBeQuerys
+                    && separator() == ','
+                    && rows.quoted().get(label);
         }
 
         private boolean isEmpty(List<@Nullable String> row) {
@@ -235,13 +279,10 @@ final class CsvFile extends TextFile {
         private boolean skipsAsTotal(List<@Nullable String> row) throws IOException {
             Doubtful chosen = options.csv().totalRows();
             int label = chosen == Doubtful.KEEP ? -1 : TotalRows.labelIn(row);
-            if (label < 0
-                    || (chosen == Doubtful.REFUSE
-                            && mayBeQuerys
-                            && separator() == ','
-                            && rows.quoted().get(label))) {
+            if (label < 0 || isQuotedAsData(label)) {
                 return false;
             }
+            passHeld();
             if (linesOfTotals == null) {
                 try (CsvReader all = open(separator(), layout().isPadded())) {
                     linesOfTotals = TotalRows.linesIn(all, headerLine);
@@ -250,9 +291,7 @@ final class CsvFile extends TextFile {
                 }
             }
             if (chosen == Doubtful.REFUSE && linesOfTotals.all().contains(line)) {
-                throw BadValue.of(
-                        String.valueOf(row.get(label)),
-                        "seems to sum up the rows above it. Pass --total-rows skip, or --total-rows keep if the row is data.");
+                throw BadValue.of(String.valueOf(row.get(label)), SUMS_UP);
             }
             if (linesOfTotals.unsure().contains(line)) {
                 throw BadValue.of(

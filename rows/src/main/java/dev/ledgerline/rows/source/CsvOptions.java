@@ -6,7 +6,7 @@ package dev.ledgerline.rows.source;
  * @param emptyRows for a row without any value: a spreadsheet's padding, or a program's row of nulls
  * @param repeatedHeaders for a row that reads like the header, and that the table's columns could hold
  * @param titleRows how many rows with text above the header are titles, even if the table could hold them
- * @param totalRows for a row that is labelled as a total, and holds a sum of the rows above
+ * @param totalRows for a row that is labelled as a total, and holds a sum of the rows above, or a last row of sums
  */
 public record CsvOptions(
         Quotes quotes, Doubtful emptyRows, Doubtful repeatedHeaders, int titleRows, Doubtful totalRows) {

@@ -400,10 +400,48 @@ class WholeFileTest {
                 .hasMessageContainingAll("may be data", "--total-rows keep");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~Everything,12.5,7",
+                "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~,12.5,7~",
+                "a,b,c~Tea,33.33,2~Rice,33.33,-4~Oil,33.33,1~Razem,100.00,-1",
+                "a;b;c~Tea;1.003,25;2~Rice;2,5;4~Oil;7;1~Yhteens\u00e4;1.012,75;7"
+            })
+    void aSumUnderAnUnknownLabelIsNoData(String text) throws IOException {
+        String columns = "a string; b double; c long";
+
+        assertThatThrownBy(() -> read(columns, file(text), TextOptions.DEFAULTS))
+                .hasMessageContainingAll("line 5", "--total-rows skip");
+        assertThat(read(columns, file(text), doubtful(Doubtful.SKIP))).hasSize(3);
+        assertThat(read(columns, file(text), doubtful(Doubtful.KEEP))).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a,b,c~v,3,2~w,2.5,4~x,7,1~y,12.5,7~z,1,1",
+                "a,b,c~v,0,0~w,0,0~x,0,1~y,1,0~z,1,1",
+                "a,b,c~v,0.1,1~w,0.1,1~x,0.1,1~y,0.1,1~z,0.3,4"
+            })
+    void sumsThatChanceExplainsAreData(String text) throws IOException {
+        for (TextOptions options : List.of(TextOptions.DEFAULTS, doubtful(Doubtful.SKIP))) {
+            assertThat(read("a string; b double; c long", file(text), options)).hasSize(5);
+        }
+    }
+
+    @Test
+    void aRowOfSumsThatTheTotalCountsIsNotSkipped() throws IOException {
+        String text = "a,b,c~v,3,2~w,2.5,4~x,7,1~y,12.5,7~Total,25,14";
+
+        assertThat(read("a string; b double; c long", file(text), doubtful(Doubtful.SKIP)))
+                .hasSize(4);
+    }
+
     @Test
     @KnownBug(value = "row-of-totals-became-data", failsWith = "the refusal of a sum with another label")
-    void aSumUnderAnUnknownLabelIsNoData() {
-        String text = "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~Everything,12.5,7";
+    void aLoneSumUnderAnUnknownLabelIsNoData() {
+        String text = "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~Everything,12.5,";
 
         assertThat(catchThrowable(() -> read("a string; b double; c long", file(text), TextOptions.DEFAULTS)))
                 .as("the refusal of a sum with another label")
