@@ -1,6 +1,6 @@
 # A number with an exponent became a decimal where that did harm
 
-Fixed before any release. Caused by the fix for [joined exponents](exponent-in-a-joined-query.md). Broke W10.
+Fixed, but for the two failures under Cost. Caused by the fix for [joined exponents](exponent-in-a-joined-query.md). Broke W10.
 
 **Found by** an independent model tester of that fix.
 
@@ -12,6 +12,8 @@ Fixed before any release. Caused by the fix for [joined exponents](exponent-in-a
 **Fix.** The number stays a double if a recursive statement would cast other values to its decimal type.
 It also does if it is too long for a decimal or is computed with, as long as no selected or compared number needs its float, as `0.1` does.
 
-**Test.** `ExactLiteralsTest.aRecursionThatStartsFromAnExponentIsNotRounded` and `anExponentThatMissesNoFloatStaysADouble`.
+**Test.** `ExactLiteralsTest.aRecursionThatStartsFromAnExponentIsNotRounded` and `anExponentThatMissesNoFloatStaysADouble`. `aHugeExponentCanStandBesideANumberThatNeedsItsFloat` and `soCanOneThatIsSquared` are expected to fail.
 
 **Cost.** Such a column is compared as any computed `double` is. Beside a `0.1`, a selected `1e308` is still refused, and a product of decimals can still overflow, which fails the statement.
+
+**Why the rest is open.** A column has one type. As a double its `0.1` misses the float, and as a decimal it lacks the range. Converting at each comparison instead would not reach `USING`. That was not built.

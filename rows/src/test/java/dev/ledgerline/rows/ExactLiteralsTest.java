@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.rows.rewrite.Assignment;
 import dev.ledgerline.rows.rewrite.MergeClauses;
@@ -245,6 +246,18 @@ class ExactLiteralsTest {
                 "EXISTS (FROM target JOIN (VALUES (-1e99, 1), (1, 1e99)) v(low, high) ON tenth BETWEEN low AND high)",
                 "EXISTS (FROM (SELECT 1e9 AS x) WHERE tenth < x AND x * x > x)",
                 "tenth IN (SELECT 1e3 UNION SELECT 0.1)");
+    }
+
+    @Test
+    @KnownBug(value = "exponents-became-decimals", failsWith = "would lose digits as a FLOAT")
+    void aHugeExponentCanStandBesideANumberThatNeedsItsFloat() {
+        assertAllHold("EXISTS (FROM target JOIN (VALUES (1e308), (0.1)) v(x) ON tenth = x)");
+    }
+
+    @Test
+    @KnownBug(value = "exponents-became-decimals", failsWith = "Overflow in multiplication")
+    void soCanOneThatIsSquared() {
+        assertAllHold("(SELECT max(x * x) FROM target JOIN (VALUES (1e18), (0.1)) v(x) ON tenth <= x) > 1e35");
     }
 
     @Test
