@@ -10,12 +10,16 @@ Partly fixed. Listed as J15. Breaks K2 and K4.
 
 **Fix.** The row commands test Parquet's page checksums, which parquet-java writes by default and DuckDB ignores. They refuse one of Ledgerline's files whose size is not the committed one. Python did both.
 
-**Still open.** Files without any checksum, as pyarrow and DuckDB write them; a swapped file of the same size, or of another writer; and Iceberg's and Delta's readers, which open files themselves.
-A sum in the file's name [would refuse a documented use](../data-checksums.md#where-the-sum-lives). One in each entry, as the review suggests, was not tried. It would cover registered files and swaps, but a plain commit or an import reads no file, and so has no sum to record. Another writer's false size cannot be told from a swap, and reads rightly today.
+**Second reading.** An independent model reviewer found that a swap can be shown wherever Ledgerline writes, registers or copies the file, by a sum in its entry.
 
-**Second reading.** An independent model reviewer finds that the argument holds for a plain commit of a file without checksums, and for Iceberg's and Delta's readers. It does not hold where Ledgerline writes, registers or copies the file.
-Left to try: record a sum in those entries, and test it in the readers that read whole files. For Ledgerline's own files, a sum of their block sums would show a swap. Adding a path again replaces its entry, so a file can still be replaced.
+**Second fix.** An entry has no field for a sum, but a writer chooses its path. A plain sum in the name [would refuse a documented use](../data-checksums.md#where-the-sum-lives): replacing a file and adding its path again.
+So the name's UUID holds the file's sum and a seal of the entry's size and time (`FileIdentity`). While the entry is its writer's, the row commands, `verify --data`, Python, Spark and Trino refuse any other file. A later entry breaks the seal, and may have any file.
 
-**Test.** `DamagedFilesTest.anotherWritersPageChecksumsAreTested` and `anotherOfTheTablesFilesInAFilesPlaceIsRefused`. `aDamagedFileWithoutAnyChecksumIsRefused` is expected to fail.
+**Still open.** Files whose names Ledgerline did not choose: those that were registered, imported or plainly committed. They can be swapped unseen, and damaged unseen if they have no checksums, as from pyarrow and DuckDB.
+A sum for the first two needs a new field in runs, plans and the feed, and so a new format. That was not built. A plain commit reads no file, and has no sum to record.
+Iceberg's and Delta's readers open files themselves, and `backup` copies a swapped file, which its readers then refuse.
 
-**Cost.** Another writer's footer is parsed once more, and a file with page checksums is read whole.
+**Test.** `DamagedFilesTest.anotherWritersPageChecksumsAreTested`, `anotherOfTheTablesFilesInAFilesPlaceIsRefused`, `soIsOneWithTheSameSizeAndStatisticsUntilItIsCommitted` and `soIsAnotherWritersFile`, and a swap each in the tests of Python, Spark and Trino. `aDamagedFileWithoutAnyChecksumIsRefused` is expected to fail.
+
+**Cost.** Another writer's footer is parsed once more, and a file with page checksums is read whole. Spark reads the tail of each part's file once more.
+A name has 60 random bits beside the two sums. Python's `append` holds the encoded files of up to 2 GiB of rows, since a name must be noted before its file is stored.

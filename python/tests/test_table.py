@@ -324,6 +324,17 @@ class TableTest(rig.Cluster):
         file.unlink()
         self.assertRaisesRegex(ledgerline.CorruptError, "missing", scan.to_table)
 
+    def test_python_and_the_commands_both_refuse_a_swapped_file_of_the_same_size(self) -> None:
+        table = self.new_table(IDS)
+        table.append(pa.table({"id": [1]}))
+        table.append(pa.table({"id": [2]}))
+        one, other = (self.location(table) / file.path for file in table.scan().files)
+        one.write_bytes(other.read_bytes())
+
+        self.assertRaisesRegex(ledgerline.CorruptError, "not the file that was committed", table.scan().to_table)
+        with self.assertRaisesRegex(AssertionError, "not the file that was committed"):
+            self.command("query", f"FROM {table.name}")
+
     def test_a_file_with_a_column_under_a_former_name_is_refused(self) -> None:
         table = self.new_table(pa.schema([("box", pa.struct([("w", pa.int64())])), ("kg", pa.int64())]))
         self.http("PATCH", table.name, {"changeColumns": {"rename": {"kg": "net"}}})

@@ -7,7 +7,7 @@ import contextlib
 import json
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
@@ -18,6 +18,7 @@ import pyarrow.parquet as pq
 from . import _checksums, _partitions
 from ._conform import to_stored
 from ._folder import Folder, open_folder, store_errors
+from ._identity import identity
 from ._keys import MAX_FILE_KEYS, keys
 from ._routes import TableRoutes, target
 from ._schema import Column, columns_of, find
@@ -33,7 +34,6 @@ _SAMPLE_FILES = 64
 
 @dataclass(frozen=True)
 class _NewFile:
-    path: str
     partition_values: _partitions.PartitionValues
     rows: pa.Table
 
@@ -48,12 +48,18 @@ def append(routes: TableRoutes, rows: pa.Table, options: dict[str, object]) -> i
         return int(table["version"])
     location = table["location"]
     folder = open_folder(location)
-    paths = [file.path for file in files]
     # By the later clock, or the note of a writer whose own is slow would be overdue at once.
     now_millis = max(time.time_ns() // 1_000_000, routes.coordinator_millis)
+    adds: list[dict[str, Any]] = []
+    notes: list[str] = []
     with store_errors(location), ThreadPoolExecutor(_PARALLEL_FILES) as threads:
-        notes = _write_notes(folder, table["id"], paths, now_millis)
-        adds = list(threads.map(lambda file: _store(folder, file, columns, key_columns, now_millis), files))
+        for wave in _waves(files):
+            encoded = list(threads.map(lambda file: _encode(file, columns, key_columns, now_millis), wave))
+            notes.append(_write_note(folder, table["id"], [add["path"] for add, _ in encoded], now_millis))
+            list(threads.map(lambda file: folder.create(file[0]["path"], file[1]), encoded))
+            adds += [add for add, _ in encoded]
+            del encoded
+    paths = [add["path"] for add in adds]
 
     def require_files() -> None:
         # A writer that may not read the folder goes unchecked.
@@ -88,24 +94,34 @@ def _lay_out(rows: pa.Table, columns: Sequence[Column], partition_by: Sequence[s
             raise SchemaError(f"The rows lack the partition column '{name}'. Add it, even if it is null.")
     rows_per_file = min(MAX_FILE_KEYS, max(1, stored.num_rows * _FILE_BYTES_IN_MEMORY // max(1, stored.nbytes)))
     return [
-        _NewFile(_partitions.new_path(values), values, part[start : start + rows_per_file])
+        _NewFile(values, part[start : start + rows_per_file])
         for values, part in _partitions.split(stored, [find(columns, name) for name in partition_by])
         for start in range(0, part.num_rows, rows_per_file)
     ]
 
 
-def _write_notes(folder: Folder, table_id: str, paths: Sequence[str], now_millis: int) -> list[str]:
-    names = []
-    for start in range(0, len(paths), _PATHS_PER_NOTE):
-        names.append(f"_staging/write-{now_millis:015d}-{uuid.uuid4()}")
-        note = {"tableId": table_id, "paths": paths[start : start + _PATHS_PER_NOTE]}
-        folder.create(names[-1], json.dumps(note).encode())
-    return names
+def _waves(files: Sequence[_NewFile]) -> Iterator[list[_NewFile]]:
+    """A file's name depends on its bytes, and must be noted before it is stored. So a note's files wait in memory."""
+    wave, wave_bytes = [], 0
+    for file in files:
+        wave.append(file)
+        wave_bytes += file.rows.nbytes
+        if len(wave) == _PATHS_PER_NOTE or wave_bytes > (_PARALLEL_FILES - 1) * _FILE_BYTES_IN_MEMORY:
+            yield wave
+            wave, wave_bytes = [], 0
+    if wave:
+        yield wave
 
 
-def _store(
-    folder: Folder, file: _NewFile, columns: Sequence[Column], key_columns: Sequence[Column], now_millis: int
-) -> dict[str, Any]:
+def _write_note(folder: Folder, table_id: str, paths: Sequence[str], now_millis: int) -> str:
+    name = f"_staging/write-{now_millis:015d}-{uuid.uuid4()}"
+    folder.create(name, json.dumps({"tableId": table_id, "paths": paths}).encode())
+    return name
+
+
+def _encode(
+    file: _NewFile, columns: Sequence[Column], key_columns: Sequence[Column], now_millis: int
+) -> tuple[dict[str, Any], bytes]:
     sink = pa.BufferOutputStream()
     bounded = leaves_without_nan(file.rows)
     with pq.ParquetWriter(
@@ -116,15 +132,15 @@ def _store(
     content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
     stats = statistics(file.rows, columns) | {"conforms": True}
     described = {"keys": keys(file.rows, key_columns)} if key_columns else {}
-    folder.create(file.path, content)
-    return {
-        "path": file.path,
+    add = {
+        "path": _partitions.new_path(file.partition_values, identity(memoryview(content), now_millis)),
         "size": len(content),
         "modificationTime": now_millis,
         "partitionValues": file.partition_values,
         "stats": stats,
         **described,
     }
+    return add, content
 
 
 def _first_absent(folder: Folder, paths: Sequence[str]) -> str | None:

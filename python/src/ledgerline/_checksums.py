@@ -35,6 +35,12 @@ def require_sound(file: memoryview, name: str) -> None:
         raise CorruptError(f"{name} is damaged: {problem}. {REMEDY}")
 
 
+def sum_of_tail(file: memoryview) -> int | None:
+    """It covers the blocks' sums, and so stands for the whole file."""
+    footer = _footer_start(file)
+    return struct.unpack_from("<qI", file, footer - _FIXED_BYTES)[1] if _is_marked(file, footer) else None
+
+
 def _damage(file: memoryview) -> str | None:
     footer = _footer_start(file)
     if not _is_marked(file, footer):

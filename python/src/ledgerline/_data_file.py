@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 from ._checksums import REMEDY, require_sound
 from ._conform import from_stored
 from ._folder import open_folder, store_errors
+from ._identity import require_identity
 from ._schema import Column, arrow_schema
 from ._statistics import leaves_of
 from ._values import micros_of, value_of
@@ -64,6 +65,7 @@ def _fetch(file: DataFile, folder: str, name: str) -> pa.Buffer:
     if content.size != file.size:
         raise CorruptError(f"{name} has {content.size} bytes, and was committed with {file.size}. {REMEDY}")
     require_sound(memoryview(content).cast("B"), name)
+    require_identity(memoryview(content).cast("B"), name, file.modification_time)
     return content
 
 

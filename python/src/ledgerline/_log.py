@@ -48,12 +48,13 @@ def _planned(routes: TableRoutes, request: Request) -> list[DataFile]:
 def _files_in(batch: pa.RecordBatch) -> Iterator[DataFile]:
     templates = [json.loads(text) for text in batch["template"].dictionary.to_pylist()]
     texts = (batch[n] if n in batch.schema.names else pa.nulls(len(batch)) for n in ("stats", "deletionVector"))
-    columns = (batch["template"].indices, batch["rest"], batch["size"], *texts)
-    for index, rest, size, stats, vector in zip(*(column.to_pylist() for column in columns), strict=True):
+    columns = (batch["template"].indices, batch["rest"], batch["size"], batch["timeOffset"], *texts)
+    for index, rest, size, offset, stats, vector in zip(*(column.to_pylist() for column in columns), strict=True):
         template = templates[index]
         path = _path(template["path"], rest)
         deleted = json.loads(vector)["pathOrInlineDv"] if vector else None
-        yield DataFile(path, size, dict(template["partitionValues"]), template.get("root"), stats, deleted)
+        millis = template.get("modificationTime", 0) + offset
+        yield DataFile(path, size, dict(template["partitionValues"]), template.get("root"), stats, deleted, millis)
 
 
 def _path(pieces: list[str | int | None], rest: bytes) -> str:
@@ -110,7 +111,8 @@ def _has_end(body: bytes) -> bool:
 def _data_file(entry: dict[str, Any]) -> DataFile:
     partition = dict(entry.get("partitionValues") or {})
     deleted = entry.get("deletionVector", {}).get("pathOrInlineDv")
-    return DataFile(entry["path"], entry["size"], partition, entry.get("root"), None, deleted)
+    millis = entry.get("modificationTime", 0)
+    return DataFile(entry["path"], entry["size"], partition, entry.get("root"), None, deleted, millis)
 
 
 def _commit(entry: dict[str, Any]) -> Commit:

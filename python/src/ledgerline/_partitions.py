@@ -40,14 +40,14 @@ def split(stored: pa.Table, partition_columns: Sequence[Column]) -> list[tuple[P
     ]
 
 
-def new_path(values: PartitionValues) -> str:
+def new_path(values: PartitionValues, file: uuid.UUID) -> str:
     """The folders are for people: a table takes partition values from its log."""
     folder = ""
     for name, value in values.items():
         step = f"{_escape(name)}={'__HIVE_DEFAULT_PARTITION__' if value is None else _escape(value)}"
         if len(step) <= _STEP_CHARACTERS and len(folder) + len(step) <= _FOLDER_CHARACTERS:
             folder += step + "/"
-    return f"{folder}part-{uuid.uuid4()}.parquet"
+    return f"{folder}part-{file}.parquet"
 
 
 def _escape(text: str) -> str:

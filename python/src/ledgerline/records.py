@@ -1,6 +1,6 @@
 """What a table's log holds."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 
 
@@ -16,6 +16,8 @@ class DataFile:
     """JSON text, so that every number stays exact. Only `Table.files` fills it in."""
     deletion_vector: str | None = None
     """The rows that a reader must skip, as the Z85 text of Delta Lake's inline vectors."""
+    modification_time: int = field(default=0, compare=False)
+    """Milliseconds since 1970, or 0 if unknown."""
 
 
 @dataclass(frozen=True)

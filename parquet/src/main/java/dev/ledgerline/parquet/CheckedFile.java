@@ -4,6 +4,7 @@ import static dev.ledgerline.parquet.Checksums.BLOCK_BYTES;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +41,11 @@ public final class CheckedFile {
 
     /** The same file, read through its checksums. One request fetches all of a small one. Not thread-safe. */
     static FileBytes checking(FileBytes file) {
-        return checking(file, STEP_BYTES);
+        return checking(file, STEP_BYTES, 0);
     }
 
-    /** The same, where the first request fetches this much of the file's end, which is kept. */
-    public static FileBytes checking(FileBytes file, int keptBytes) {
+    /** The same for an entry's file, where the first request fetches this much of its end, which is kept. */
+    public static FileBytes checking(FileBytes file, int keptBytes, long modificationTime) {
         byte[] end = file.tail(keptBytes);
         long endStart = file.size() - end.length;
         CheckedFile checked = new CheckedFile(new FileBytes(file.name(), file.size(), (position, into, at, length) -> {
@@ -54,6 +55,7 @@ public final class CheckedFile {
                 file.ranges().read(position, into, at, length);
             }
         }));
+        FileIdentity.require(file.name(), file.size(), modificationTime, () -> Optional.ofNullable(checked.checksums));
         return new FileBytes(file.name(), file.size(), checked::readFully);
     }
 
@@ -65,14 +67,16 @@ public final class CheckedFile {
     }
 
     /** Tests a table's file. One that Ledgerline wrote was committed with its true size, which is 0 if unknown. */
-    public static void requireWhole(Path path, String name, long committedBytes) {
+    public static void requireWhole(Path path, String name, long committedBytes, long modificationTime) {
         long bytes = path.toFile().length();
-        boolean isOwn = testsOwnChecksums(path, name);
+        Optional<Checksums> checksums = testedChecksums(path, name);
+        boolean isOwn = checksums.isPresent();
         if (committedBytes > 0 && bytes != committedBytes && (isOwn || hasLostItsEnd(path, name))) {
             throw Checksums.damaged(name, "it has " + bytes + " bytes, but was committed with " + committedBytes);
         } else if (!isOwn) {
             PageChecksums.requireMatch(path, name);
         }
+        FileIdentity.require(name, committedBytes, modificationTime, () -> checksums);
     }
 
     private static boolean hasLostItsEnd(Path path, String name) {
@@ -81,11 +85,11 @@ public final class CheckedFile {
 
     /** Tests all of a file on this machine, by Ledgerline's checksums or else by those of its pages. */
     public static void requireWhole(Path path, String name) {
-        requireWhole(path, name, path.toFile().length());
+        requireWhole(path, name, path.toFile().length(), 0);
     }
 
-    /** Works on all cores. False if the file has none. */
-    private static boolean testsOwnChecksums(Path path, String name) {
+    /** Works on all cores. Empty if the file has none. */
+    private static Optional<Checksums> testedChecksums(Path path, String name) {
         return FileBytes.reading(path, name, file -> {
             Checksums checksums = new CheckedFile(file).checksums;
             if (checksums != null) {
@@ -93,7 +97,7 @@ public final class CheckedFile {
                         .parallel()
                         .forEach(stretch -> requireStretch(file, checksums, stretch * STRETCH_BYTES));
             }
-            return checksums != null;
+            return Optional.ofNullable(checksums);
         });
     }
 

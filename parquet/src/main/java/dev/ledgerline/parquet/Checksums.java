@@ -98,6 +98,13 @@ final class Checksums {
         return bodyBytes;
     }
 
+    /** It covers the blocks' sums, and so stands for the whole file. */
+    int storedSum() {
+        return ByteBuffer.wrap(tail)
+                .order(LITTLE_ENDIAN)
+                .getInt((int) (footerStart(bodyBytes) - bodyBytes) - MARK.length - SUM_BYTES);
+    }
+
     /** Tested already. Do not change it. */
     byte[] tail() {
         return tail;

@@ -125,6 +125,34 @@ class DamagedFilesTest {
         assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("but was committed with");
     }
 
+    @Test
+    void soIsOneWithTheSameSizeAndStatisticsUntilItIsCommitted() throws IOException {
+        start(new TestCluster(folder));
+        Path first = onlyFile();
+        cluster.rows.delete("t", "id > 0", RewriteOptions.DEFAULTS);
+        cluster.append("t", ROWS.replace(Long.toString(AMOUNT), Long.toString(AMOUNT + 1)));
+        assertThat(onlyFile()).hasSize(Files.size(first));
+        Files.write(onlyFile(), Files.readAllBytes(first));
+
+        String refusal = "is not the file that was committed";
+        assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining(refusal);
+        assertThatThrownBy(() -> merge("id,amount\n1,5\n")).hasMessageContaining(refusal);
+        assertThat(problems()).singleElement().asString().contains(refusal);
+
+        cluster.commit("t", cluster.livePaths("t").get(0), null);
+        assertThat(cluster.select("FROM t WHERE amount = " + AMOUNT)).hasSize(1);
+    }
+
+    @Test
+    void soIsAnotherWritersFile() {
+        start(new TestCluster(folder));
+        String path = cluster.livePaths("t").get(0);
+        cluster.store("t").delete(List.of(path));
+        cluster.putParquet("t", path, "SELECT 7::BIGINT AS id, 8::BIGINT AS amount");
+
+        assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("is not the file that was committed");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 100})
     void aFileThatIsCutShortIsDamaged(int keptBytes) throws IOException {

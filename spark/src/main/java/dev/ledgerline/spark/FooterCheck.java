@@ -6,6 +6,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.ChangedColumns;
+import dev.ledgerline.parquet.FileIdentity;
 import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.parquet.StoredSchema;
@@ -56,6 +57,7 @@ final class FooterCheck {
         if (footer == null) {
             return false;
         }
+        FileIdentity.require(folder, file.path(), file.size(), file.modificationTime());
         if (lastGood == null || !footer.isAlike(lastGood)) {
             footer.columns().ifPresent(schema -> requireTypes(file.location(tableFolder), schema, columns));
             hasDoubtfulTimes = hasDoubtfulTimes(footer, columns);

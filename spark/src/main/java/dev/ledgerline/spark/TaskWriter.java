@@ -7,6 +7,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.vacuum.WriteNotes;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.Conformance;
+import dev.ledgerline.parquet.FileIdentity;
 import dev.ledgerline.parquet.FileKeys;
 import dev.ledgerline.parquet.FooterStatistics;
 import dev.ledgerline.parquet.PartitionPaths;
@@ -135,7 +136,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
         Path local = local(written.size());
         WrittenFile.finish(local, columns);
         long size = Files.size(local);
-        String path = PartitionPaths.newPath(partitionValues, UUID.randomUUID());
+        long now = System.currentTimeMillis();
+        String path = PartitionPaths.newPath(partitionValues, FileIdentity.of(local, now));
         FooterStatistics.Described footer = footers.read(local, path);
         String stats = footer.statistics()
                 .conforming(conformance.isMetBy(footer.file()))
@@ -143,7 +145,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
         written.add(new DataFile(
                 path,
                 size,
-                System.currentTimeMillis(),
+                now,
                 partitionValues,
                 stats,
                 true,

@@ -45,6 +45,20 @@ class DamagedFilesTest extends OnSpark {
     }
 
     @Test
+    void aSoundFileOfTheSameSizeInAnothersPlaceFailsARead() throws IOException {
+        sql("CREATE TABLE ledger.swapped AS SELECT 1L AS id");
+        sql("INSERT INTO ledger.swapped VALUES (2L)");
+        Path folder = Path.of(client.table("swapped").describe().location());
+        List<Path> files =
+                paths("swapped", "true").stream().map(folder::resolve).toList();
+        assertThat(files.get(0)).hasSize(Files.size(files.get(1)));
+        Files.write(files.get(0), Files.readAllBytes(files.get(1)));
+
+        assertThatThrownBy(() -> number("SELECT sum(id) FROM ledger.swapped"))
+                .hasStackTraceContaining("is not the file that was committed");
+    }
+
+    @Test
     void rangesFromS3AreTestedToo() throws IOException {
         sql("CREATE TABLE bucket.damaged AS SELECT id * %dL AS amount FROM range(0, 2, 1, 1)".formatted(AMOUNT));
         String path = spark.sql("SELECT _file FROM bucket.damaged").first().getString(0);

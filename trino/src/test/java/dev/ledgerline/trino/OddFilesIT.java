@@ -75,6 +75,14 @@ record OddFilesIT(Cluster cluster) {
     }
 
     @Test
+    void aSoundFileOfTheSameSizeInAnothersPlaceFailsTheQuery() throws IOException {
+        cluster.append("swapped", "{\"id\":1}");
+        cluster.append("swapped", "{\"id\":2}");
+        Files.write(cluster.filesOf("swapped", "id = 1").getFirst(), Files.readAllBytes(cluster.filesOf("swapped", "id = 2").getFirst()));
+        assertThatThrownBy(() -> cluster.rows("TABLE swapped")).hasMessageContaining("is not the file that was committed");
+    }
+
+    @Test
     void aDamagedOrMissingFileFailsTheQuery() throws IOException {
         cluster.append("damaged", "{\"id\":1}");
         Path file = cluster.filesOf("damaged", "TRUE").getFirst();

@@ -13,6 +13,7 @@ import dev.ledgerline.client.Keys;
 import dev.ledgerline.command.Folders;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.Conformance;
+import dev.ledgerline.parquet.FileIdentity;
 import dev.ledgerline.parquet.FileKeys;
 import dev.ledgerline.parquet.FooterStatistics;
 import dev.ledgerline.parquet.FooterStatistics.Described;
@@ -31,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +153,7 @@ public final class FileWriter {
             Path path = paths.get(i);
             Map<String, @Nullable String> partition = partitions.get(i);
             DataFile entry = DataFile.of(
-                            PartitionPaths.newPath(partition, UUID.randomUUID()),
+                            PartitionPaths.newPath(partition, FileIdentity.of(path, now)),
                             path.toFile().length())
                     .withModificationTime(now)
                     .withPartitionValues(partition)

@@ -132,7 +132,10 @@ public final class TableFolder {
     static void requireWhole(List<LocalFile> files) {
         files.parallelStream()
                 .forEach(file -> CheckedFile.requireWhole(
-                        file.path(), file.location(), file.entry().size()));
+                        file.path(),
+                        file.location(),
+                        file.entry().size(),
+                        file.entry().modificationTime()));
     }
 
     /** For a caller that tests the files' checksums itself. */

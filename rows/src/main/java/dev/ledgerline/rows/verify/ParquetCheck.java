@@ -88,7 +88,11 @@ public final class ParquetCheck implements DataFileCheck {
 
     private static Optional<String> damageIn(LocalFile file) {
         try {
-            CheckedFile.requireWhole(file.path(), file.location());
+            CheckedFile.requireWhole(
+                    file.path(),
+                    file.location(),
+                    file.entry().size(),
+                    file.entry().modificationTime());
             return Optional.empty();
         } catch (LedgerlineException e) {
             return Optional.of(e.detail());
