@@ -20,4 +20,4 @@ Fixed, but for the case of `WholeFileTest.aLoneSumUnderAnUnknownLabelIsNoData`, 
 
 **Not chosen.** The label alone would refuse a company named Total, and the sum alone the third row of 1, 2, 3.
 
-**Why the rest is open.** Under an unknown label, a row with only one sum stays data, as do subtotals, and a row that also has an average. Chance explains those too often: the last of 1, 1, 1, 3 would be refused, or skipped.
+**Why the rest is open.** Under an unknown label, a row with only one sum stays data, as do subtotals, and a row that also has an average or other words. Chance explains those too often: the last of 1, 1, 1, 3 would be refused, or skipped.

@@ -2,12 +2,13 @@ package dev.ledgerline.rows.source;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a row of totals by its numbers alone, whatever its label. Chance explains one sum too often, so each number must
- * be the sum of its column, and two of them of three or more terms. It sees every cell of every CSV file, so it uses no patterns.
+ * be the sum of its column, and two of them of three or more terms. It sees every cell of every CSV file, and so reads digits in one pass.
  */
 final class ColumnSums {
     private static final int LEAST_COLUMNS = 2;
@@ -17,6 +18,8 @@ final class ColumnSums {
     private static final double MOST_RELATIVE_ERROR = 1e-3;
 
     private static final double ERROR_OF_DOUBLES = 1e-12;
+
+    private static final Pattern EXPONENT = Pattern.compile("[-+]?\\d{1,2}\"?");
 
     /** The value of a digit at each place after the mark. */
     private static final double[] UNITS =
@@ -36,9 +39,9 @@ final class ColumnSums {
         long terms;
 
         /** Returns how many terms above add up to this number, or -1 if they do not. */
-        long add(double digits, int places) {
-            double number = digits * UNITS[places];
-            slack += places > 0 ? UNITS[places] / 2 : 0;
+        long add(double digits, double unit) {
+            double number = digits * unit;
+            slack += unit == 1 ? 0 : unit / 2;
             double allowed =
                     Math.min(slack + Math.abs(number) * ERROR_OF_DOUBLES, Math.abs(number) * MOST_RELATIVE_ERROR);
             long above = Math.abs(number - value) <= allowed ? terms : -1;
@@ -76,14 +79,15 @@ final class ColumnSums {
             sums.addAll(List.of(new Sum(), new Sum()));
         }
         double number = 0;
+        double scale = 1;
         int sign = 1;
         int digits = 0;
         int point = -1;
         int comma = -1;
         for (int i = from; i < to; i++) {
             char c = text.charAt(i);
-            if (c >= '0' && c <= '9' && digits < UNITS.length - 1) {
-                number = number * 10 + sign * (c - '0');
+            if (Character.isDigit(c) && digits < UNITS.length - 1) {
+                number = number * 10 + sign * Character.digit(c, 10);
                 digits++;
             } else if (c == '.') {
                 point = digits;
@@ -91,6 +95,11 @@ final class ColumnSums {
                 comma = digits;
             } else if (c == '-' && digits == 0) {
                 sign = -1;
+            } else if (digits > 0
+                    && (c == 'e' || c == 'E')
+                    && EXPONENT.matcher(text).region(i + 1, to).matches()) {
+                scale = Math.pow(10, Integer.parseInt(text.substring(i + 1, to).replace("\"", "")));
+                break;
             } else if (!isOrnament(c)) {
                 labels++;
                 return;
@@ -98,8 +107,8 @@ final class ColumnSums {
         }
         if (digits > 0) {
             long terms = Math.max(
-                    sums.get(2 * column - 2).add(number, point < 0 ? 0 : digits - point),
-                    sums.get(2 * column - 1).add(number, comma < 0 ? 0 : digits - comma));
+                    sums.get(2 * column - 2).add(number, scale * UNITS[point < 0 ? 0 : digits - point]),
+                    sums.get(2 * column - 1).add(number, scale * UNITS[comma < 0 ? 0 : digits - comma]));
             hasOtherNumber |= terms < 0;
             longSums += terms >= LEAST_TERMS && number != 0 ? 1 : 0;
         }

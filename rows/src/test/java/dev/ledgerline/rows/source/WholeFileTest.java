@@ -405,6 +405,7 @@ class WholeFileTest {
             strings = {
                 "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~Everything,12.5,7",
                 "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~,12.5,7~",
+                "a,b,c~Tea,3E+02,2~Rice,2.5e-1,4~Oil,7,1~Everything,307.25,7",
                 "a,b,c~Tea,33.33,2~Rice,33.33,-4~Oil,33.33,1~Razem,100.00,-1",
                 "a;b;c~Tea;1.003,25;2~Rice;2,5;4~Oil;7;1~Yhteens\u00e4;1.012,75;7"
             })
