@@ -249,6 +249,24 @@ class ExactLiteralsTest {
     }
 
     @Test
+    void aComparedSubqueryDoesNotComputeWithAnExponentAsAFloat() {
+        assertAllHold(
+                "(SELECT max(x + 1 - x) FROM target JOIN (VALUES (1e9)) v(x) ON tenth <= x) = 1",
+                "1 IN (SELECT x + 1 - x FROM target JOIN (VALUES (1e9), (1e-1)) v(x) ON tenth < x)");
+    }
+
+    @Test
+    void anExponentThatBecomesADecimalCanBeSquared() {
+        String joined = "FROM target JOIN (VALUES (1e9), (-1e12), (1e-1)) v(x) ON tenth";
+
+        assertAllHold(
+                "(SELECT max(x * x) " + joined + " <= x) = 1000000000000000000",
+                "(SELECT min(x * x * sign(x)) " + joined + " >= x) = -1000000000000000000000000",
+                "(SELECT x * x " + joined + " = x) = 0.01",
+                "(SELECT v.tenth * 2 FROM target JOIN (VALUES (1e9), (1e-1)) v(tenth) USING (tenth)) = 0.2");
+    }
+
+    @Test
     @KnownBug(value = "exponents-became-decimals", failsWith = "would lose digits as a FLOAT")
     void aHugeExponentCanStandBesideANumberThatNeedsItsFloat() {
         assertAllHold("EXISTS (FROM target JOIN (VALUES (1e308), (0.1)) v(x) ON tenth = x)");
@@ -256,8 +274,8 @@ class ExactLiteralsTest {
 
     @Test
     @KnownBug(value = "exponents-became-decimals", failsWith = "Overflow in multiplication")
-    void soCanOneThatIsSquared() {
-        assertAllHold("(SELECT max(x * x) FROM target JOIN (VALUES (1e18), (0.1)) v(x) ON tenth <= x) > 1e35");
+    void soCanOneWhoseProductOutgrowsEveryDecimal() {
+        assertAllHold("(SELECT max(x * x * x) FROM target JOIN (VALUES (1e18), (0.1)) v(x) ON tenth <= x) > 1e53");
     }
 
     @Test

@@ -25,6 +25,9 @@ final class FloatingNumbers {
     /** Any function of a double would do. It tells a trial's own cast from the others. */
     private static final String MARK = "cbrt";
 
+    /** With its point. DuckDB keeps a product within 18 digits unless a factor has more. */
+    private static final int WIDE_DECIMAL_LENGTH = 20;
+
     /** Keeps an exact number and its type, but fails on one that a float would round. */
     private static final String ONLY_FLOATS = """
             if(%s <> n::FLOAT::DOUBLE, error('The number ' || n || ' would lose digits as a FLOAT. Compare it in a term of'
@@ -123,7 +126,10 @@ final class FloatingNumbers {
     }
 
     private void spellAsOperands(Trial trial) {
-        if (meetsFloat(trial.binding) && !needsItsDouble(trial)) {
+        // A compared subquery may compute with its columns, which as floats would round the result.
+        if (meetsFloat(trial.binding)
+                && !needsItsDouble(trial)
+                && !(trial.group.get(0).isColumnOfASubquery() && isComputedWith(trial))) {
             trial.group.stream()
                     .filter(numeral -> numeral.isDouble() && numeral.use() == Use.COMPARED)
                     .forEach(numeral ->
@@ -139,9 +145,10 @@ final class FloatingNumbers {
                 || isBetterAsDouble(trial)) {
             return;
         }
+        int leastLength = isComputedWith(trial) ? WIDE_DECIMAL_LENGTH : 0;
         trial.group.stream().filter(Numeral::isDouble).forEach(numeral -> {
             if (numeral.isShortDecimal()) {
-                edits.put(numeral.node(), syntax.inside(numeral.withPoint().toPlainString()));
+                edits.put(numeral.node(), syntax.inside(numeral.paddedTo(leastLength)));
             } else if (Numeral.spellsAFloat(numeral.value()) && !needsItsDouble(trial) && !isComputedWith(trial)) {
                 edits.put(numeral.node(), syntax.constant(numeral.value().toString(), "FLOAT"));
             } else {

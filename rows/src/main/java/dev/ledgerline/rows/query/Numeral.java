@@ -78,6 +78,13 @@ record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
         return Use.SELECTED;
     }
 
+    boolean isColumnOfASubquery() {
+        return enclosing.stream()
+                .map(expression -> expression.path("type").asText())
+                .takeWhile(type -> !type.startsWith("COMPARE_"))
+                .anyMatch("SUBQUERY"::equals);
+    }
+
     /** The outermost of the sums and the like that it is a term of. */
     Optional<JsonNode> computation() {
         return enclosing.stream().takeWhile(Numerals::isArithmetic).reduce((inner, outer) -> outer);
@@ -101,7 +108,13 @@ record Numeral(JsonNode node, BigDecimal value, List<JsonNode> enclosing) {
         return spellsAFloat(value) == isExactlyAFloat();
     }
 
-    BigDecimal withPoint() {
+    /** As a decimal, whose type counts the leading zeros. */
+    String paddedTo(int length) {
+        String digits = withPoint().abs().toPlainString();
+        return (value.signum() < 0 ? "-" : "") + "0".repeat(Math.max(0, length - digits.length())) + digits;
+    }
+
+    private BigDecimal withPoint() {
         return value.setScale(Math.max(1, value.scale()));
     }
 
