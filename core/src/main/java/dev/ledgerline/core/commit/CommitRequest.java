@@ -186,8 +186,21 @@ public record CommitRequest(
 
     /** The same without its actions. It gets {@code refusal}, unless it is a repeat. */
     public CommitRequest objecting(LedgerlineException refusal) {
+        return objecting(refusal, false);
+    }
+
+    /** The same for a restore whose number, time or tag stands for no version. */
+    public CommitRequest objectingToRestore(LedgerlineException refusal) {
+        return objecting(refusal, true);
+    }
+
+    boolean isRestore() {
+        return restoredVersion != null || (objection != null && objection.isToRestore());
+    }
+
+    private CommitRequest objecting(LedgerlineException refusal, boolean isToRestore) {
         Change nothing = new Change(List.of(), List.of(), false, change.digest());
-        Objection reason = new Objection(refusal.code(), refusal.detail());
+        Objection reason = new Objection(refusal.code(), refusal.detail(), isToRestore);
         return new CommitRequest(
                 tableId, nothing, options, key, null, null, merge, false, schemaId, null, null, sent, reason, null);
     }

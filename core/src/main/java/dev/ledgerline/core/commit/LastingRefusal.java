@@ -12,6 +12,7 @@ import dev.ledgerline.core.log.Sent;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The receipt is under a hash of the key, the conditions and the numbers of actions, so the key is still free for a
  * request with other conditions. That covers a copy in any spelling, and expires. An {@linkplain Sent#isUndated undated}
- * request gets a second receipt, which is kept for good and covers only its own text.
+ * request gets a second receipt, which is kept for good and covers only its own text. Every restore gets that second one,
+ * since its time or tag may come to stand for another version.
  */
 final class LastingRefusal {
     /** Reasons quote paths, and a stream holds values of 4,096 bytes at most. */
@@ -35,8 +37,12 @@ final class LastingRefusal {
     /** Null for a request that can have no other copy, and for one that could not be read. */
     private final @Nullable KeySearch search;
 
+    private final boolean isUndated;
+    /** A late copy of a restore or an alteration would undo what others have done since its refusal. */
+    private final boolean keepsEveryCause;
+
     private final String textKey;
-    /** Null unless the request is undated. */
+    /** Null unless the request is undated, or a restore. */
     private final @Nullable KeySearch ofText;
 
     /** That format hashed the token's role too, which can change between copies. */
@@ -50,20 +56,23 @@ final class LastingRefusal {
         boolean mayHaveCopies = request.options().idempotencyKey() != null || request.checkedSlot() != null;
         boolean keyed = isMerge || (mayHaveCopies && request.objection() == null);
         Sent sent = request.sent();
-        Long undatedText = keyed && sent != null && sent.isUndated() ? sent.text() : null;
-        this.key = keyed ? keyOf(request, "") : "";
+        this.isUndated = sent != null && sent.isUndated();
+        this.keepsEveryCause =
+                sent != null && !request.imported() && (request.isRestore() || request.alteration() != null);
+        Long text = sent != null && ((keyed && isUndated) || request.isRestore()) ? sent.text() : null;
+        this.key = keyed ? keyOf(request, request.restoredVersion(), "") : "";
         long firstSlot = request.merge() == null ? 0 : request.merge().bornSlot();
         // Logs of format 4 may also keep an undated request's first receipt for good, and have no second.
-        boolean mayLast = isMerge || undatedText != null;
+        boolean mayLast = isMerge || isUndated;
         this.search = keyed ? new KeySearch(storage, key, mayLast ? key : null, firstSlot) : null;
-        this.textKey = undatedText == null ? "" : KeySearch.hash(LastingKeys.keyOf(key, undatedText));
-        this.ofText = undatedText == null ? null : new KeySearch(storage, textKey, textKey, 0);
+        this.textKey = text == null ? "" : KeySearch.hash(LastingKeys.keyOf(keyOf(request, null, ""), text));
+        this.ofText = text == null ? null : new KeySearch(storage, textKey, isUndated ? textKey : null, 0);
         this.ofFormatThree = keyed && request.options().sender().onlyAppends()
-                ? new KeySearch(storage, keyOf(request, " append"))
+                ? new KeySearch(storage, keyOf(request, request.restoredVersion(), " append"))
                 : null;
     }
 
-    private static String keyOf(CommitRequest request, String role) {
+    private static String keyOf(CommitRequest request, @Nullable Long restoredVersion, String role) {
         if (request.stock() != null) {
             // One copy may have found its files and another not.
             return KeySearch.hash(
@@ -84,7 +93,7 @@ final class LastingRefusal {
                 // Not the digest of actions, which changes if the table gains a column that their statistics name.
                 request.change().addCount(),
                 request.change().removeCount(),
-                request.restoredVersion(),
+                restoredVersion,
                 request.alteration(),
                 options.version(),
                 options.readVersion(),
@@ -120,21 +129,28 @@ final class LastingRefusal {
             }
             // Its sender is told the same, so this text too must never land.
             decided = repeated(earlier, draft);
-            return List.of(new Entry.Refused(textKey, earlier.refusal().cause(), reasonOf(earlier), timeMillis, true));
+            return List.of(
+                    new Entry.Refused(textKey, earlier.refusal().cause(), reasonOf(earlier), timeMillis, isUndated));
         }
         try {
             return decision.get();
         } catch (LedgerlineException e) {
             Outcome.Cause cause = Outcome.Cause.withStatus(e.code().status());
-            if (search == null || cause == null) {
+            if ((search == null && ofText == null)
+                    || cause == null
+                    || !(keepsEveryCause || Outcome.Cause.lastsForCommits(e.code()))) {
                 throw e;
             }
             decided = e;
             String reason = storable(e.detail());
-            Entry alike = new Entry.Refused(key, cause, reason, timeMillis, isMerge);
-            return ofText == null
-                    ? List.of(alike)
-                    : List.of(alike, new Entry.Refused(textKey, cause, reason, timeMillis, true));
+            List<Entry> receipts = new ArrayList<>();
+            if (search != null) {
+                receipts.add(new Entry.Refused(key, cause, reason, timeMillis, isMerge));
+            }
+            if (ofText != null) {
+                receipts.add(new Entry.Refused(textKey, cause, reason, timeMillis, isUndated));
+            }
+            return receipts;
         }
     }
 

@@ -7,8 +7,10 @@ import dev.ledgerline.core.state.TableState;
 /**
  * A refusal that was found before the sequencer's turn. It holds only if no copy of the write has landed, which the
  * sequencer alone can tell.
+ *
+ * @param isToRestore whether the write is a restore for which no version was found
  */
-public record Objection(ErrorCode code, String detail) {
+public record Objection(ErrorCode code, String detail, boolean isToRestore) {
     LedgerlineException at(TableState draft) {
         return new LedgerlineException(code, detail, null, code == ErrorCode.CONFLICT ? draft.version() : null);
     }

@@ -49,7 +49,11 @@ public sealed interface Outcome {
         @Tag("expired")
         VERSION_EXPIRED(ErrorCode.VERSION_EXPIRED),
         @Tag("large")
-        TOO_LARGE(ErrorCode.TOO_LARGE);
+        TOO_LARGE(ErrorCode.TOO_LARGE),
+        @Tag("absent")
+        NOT_FOUND(ErrorCode.NOT_FOUND),
+        @Tag("unfit")
+        BAD_REQUEST(ErrorCode.BAD_REQUEST);
 
         private final ErrorCode code;
 
@@ -63,6 +67,12 @@ public sealed interface Outcome {
                     .filter(cause -> cause.code.status() == status)
                     .findAny()
                     .orElse(null);
+        }
+
+        /** After the others, a writer may follow the message's advice and send the same commit again. */
+        public static boolean lastsForCommits(ErrorCode code) {
+            Cause cause = withStatus(code.status());
+            return cause != null && cause != NOT_FOUND && cause != BAD_REQUEST;
         }
 
         public ErrorCode code() {

@@ -121,8 +121,11 @@ final class Commits {
 
     /** Throws {@code refusal}, unless the request is a repeat or may be one. */
     CommitResult object(LedgerlineException refusal, CommitOptions options, Sent sent) {
-        CommitRequest request = CommitRequest.of(pinnedState().id(), Change.EMPTY, options, storage.platform());
-        return resultOf(request.sentAs(sent).objecting(refusal));
+        return resultOf(withoutActions(options).sentAs(sent).objecting(refusal));
+    }
+
+    private CommitRequest withoutActions(CommitOptions options) {
+        return CommitRequest.of(pinnedState().id(), Change.EMPTY, options, storage.platform());
     }
 
     Sent sent(@Nullable Long text, @Nullable Long paths, int schemaId) {
@@ -152,7 +155,7 @@ final class Commits {
             try {
                 return sendStock(Change.EMPTY, options, append.objecting(refusal.detail()));
             } catch (LedgerlineException decided) {
-                throw Outcome.Cause.withStatus(decided.code().status()) == null ? decided : asFinal(refusal, append);
+                throw Outcome.Cause.lastsForCommits(decided.code()) ? asFinal(refusal, append) : decided;
             }
         }
     }
@@ -275,11 +278,13 @@ final class Commits {
         try {
             version = versionThen.getAsLong();
         } catch (LedgerlineException e) {
-            return object(requireObjection(e, options), options, sent(text, null, Sent.ANY_SCHEMA))
+            requireObjection(e, options);
+            return resultOf(withoutActions(options)
+                            .sentAs(sent(text, null, Sent.ANY_SCHEMA))
+                            .objectingToRestore(e))
                     .version();
         }
-        CommitRequest request = CommitRequest.of(pinnedState().id(), Change.EMPTY, options, storage.platform())
-                .restoring(version);
+        CommitRequest request = withoutActions(options).restoring(version);
         return resultOf(request.sentAs(sent(text, text, Sent.ANY_SCHEMA))).version();
     }
 

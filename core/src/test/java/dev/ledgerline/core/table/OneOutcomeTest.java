@@ -411,6 +411,43 @@ class OneOutcomeTest {
         assertThat(sequencer.files(At.newest())).containsKeys("file-3", "file-4");
     }
 
+    @ParameterizedTest
+    @CsvSource({"tag, NOT_FOUND", "version, NOT_FOUND", "untag, NOT_FOUND", "index, BAD_REQUEST"})
+    void aRestoreOrAlterationStaysRefusedOnceWhatItNamesExists(String kind, ErrorCode code) {
+        Runnable write = () -> {
+            Table table = follower.table();
+            switch (kind) {
+                case "tag" -> table.restore(new At(null, null, "good"), KEYED);
+                case "version" -> table.restore(3, KEYED);
+                case "untag" -> table.alter(change("{\"tags\":{\"good\":null}}"), KEYED);
+                default -> table.alter(change("{\"indexColumns\":[\"weight\"]}"), KEYED);
+            }
+        };
+        assertRefused(code, write::run);
+        sequencer.table().alter(change("{\"tags\":{\"good\":1}}"));
+        addWeight();
+
+        assertRefused(code, write::run);
+        sequencer.table().checkpoint(false);
+        assertRefused(code, write::run);
+        assertThat(cluster.start().version()).isEqualTo(4);
+    }
+
+    @Test
+    void aRestoreKeepsItsConflictThoughItsTagHasMoved() {
+        sequencer.table().alter(change("{\"tags\":{\"good\":1}}"));
+        At good = new At(null, null, "good");
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().restore(good, KEYED.withVersion(6)));
+        sequencer.table().alter(change("{\"tags\":{\"good\":null}}"));
+        sequencer.table().alter(change("{\"tags\":{\"good\":2}}"));
+
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().restore(good, KEYED.withVersion(6)));
+    }
+
+    private static TableChange change(String json) {
+        return Json.readRequest(json.getBytes(UTF_8), TableChange.class);
+    }
+
     private long removeUndated(String path) {
         return TableFixture.commit(follower.table().forUndatedRequest(), Edit.remove(path), true, KEYED);
     }
