@@ -245,7 +245,9 @@ class Steps:
             self.deck.insert(0, self.recover)
             return self.back_up()
         name, state, self.keys = self.backup
-        self._run("recover", f"--from={self.site.folder / 'backups' / name}", "--replace")
+        # A table that takes Iceberg's appends is replaced only by its id.
+        discard = [f"--discard={self.site.describe(self.table.name)['id']}"] if self.ages else []
+        self._run("recover", f"--from={self.site.folder / 'backups' / name}", "--replace", *discard)
         self.table.versions, self.table.tags, self.backup, self.written = {}, {}, None, None
         self._note(state)
         # Nobody has told the writer.

@@ -117,6 +117,25 @@ class ChangedRowsTest {
     }
 
     @Test
+    void aLoneNegativeNanIsSpelledAsAnyOther() {
+        table = cluster.client.create("t", Schemas.table("id long; kg double"));
+        cluster.append("t", "id,kg\n1,1\n");
+        update("true", "kg = '-nan'");
+        update("true", "id = 2");
+
+        assertThat(feed(2, 3)).containsExactly("1,NaN,update_preimage,3", "2,NaN,update_postimage,3");
+    }
+
+    @Test
+    void aLoneZerosNewSignIsAChange() {
+        table = cluster.client.create("t", Schemas.table("id long; kg double"));
+        cluster.append("t", "id,kg\n1,0\n");
+        update("true", "kg = '-0.0'");
+
+        assertThat(feed(1, 2)).containsExactly("1,0.0,update_preimage,2", "1,-0.0,update_postimage,2");
+    }
+
+    @Test
     void theSignOfAZeroIsAChangeAndThatOfANanIsNot() {
         table = cluster.client.create(
                 "t",

@@ -57,8 +57,9 @@ record ResultType(String name) {
         return "coalesce(" + (isFloating() ? withWords(text, "\"") : json) + ", 'null')";
     }
 
+    /** DuckDB's statistics can rule out the text -nan in a column that has it, so that is never compared. */
     private static String withWords(String text, String quote) {
-        return ("CASE %1$s WHEN 'nan' THEN '%2$sNaN%2$s' WHEN '-nan' THEN '%2$sNaN%2$s' WHEN 'inf' THEN '%2$sInfinity%2$s'"
+        return ("CASE replace(%1$s, '-nan', 'nan') WHEN 'nan' THEN '%2$sNaN%2$s' WHEN 'inf' THEN '%2$sInfinity%2$s'"
                         + " WHEN '-inf' THEN '%2$s-Infinity%2$s' ELSE %1$s END")
                 .formatted(text, quote);
     }
