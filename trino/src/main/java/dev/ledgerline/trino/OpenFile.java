@@ -41,7 +41,8 @@ final class OpenFile extends AbstractParquetDataSource {
         this.folder = folder;
         this.piece = piece;
         try {
-            bytes = CheckedFile.checking(FileBytes.of(folder, file.path(), file.size()), heldBytes(file), file.modificationTime());
+            bytes = CheckedFile.checking(
+                    FileBytes.of(folder, file.path(), file.size()), heldBytes(file), file.modificationTime());
             footer = StoredFooter.of(bytes);
             metadata = MetadataReader.readFooter(this, OPTIONS, Optional.empty(), Optional.empty());
         } catch (IOException | RuntimeException e) {

@@ -78,8 +78,11 @@ record OddFilesIT(Cluster cluster) {
     void aSoundFileOfTheSameSizeInAnothersPlaceFailsTheQuery() throws IOException {
         cluster.append("swapped", "{\"id\":1}");
         cluster.append("swapped", "{\"id\":2}");
-        Files.write(cluster.filesOf("swapped", "id = 1").getFirst(), Files.readAllBytes(cluster.filesOf("swapped", "id = 2").getFirst()));
-        assertThatThrownBy(() -> cluster.rows("TABLE swapped")).hasMessageContaining("is not the file that was committed");
+        Files.write(
+                cluster.filesOf("swapped", "id = 1").getFirst(),
+                Files.readAllBytes(cluster.filesOf("swapped", "id = 2").getFirst()));
+        assertThatThrownBy(() -> cluster.rows("TABLE swapped"))
+                .hasMessageContaining("is not the file that was committed");
     }
 
     @Test
