@@ -6,6 +6,7 @@ import dev.ledgerline.api.Split;
 import dev.ledgerline.api.SplitPlan;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -75,11 +76,12 @@ record FileSelection(
                 .toList();
     }
 
-    /** Streams the plan through the driver, and keeps some of it. */
+    /** Streams the plan through the driver, and keeps some of it, by path. A checkpoint changes a plan's own order. */
     List<DataFile> list(Predicate<DataFile> isKept) {
         try (Plan plan = table.client().plan(request())) {
             return StreamSupport.stream(plan.spliterator(), false)
                     .filter(isKept)
+                    .sorted(Comparator.comparing(DataFile::path))
                     .toList();
         }
     }

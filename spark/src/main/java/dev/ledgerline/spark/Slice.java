@@ -5,10 +5,11 @@ import dev.ledgerline.api.Split;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import java.io.Serializable;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A range of a plan. It names the same files whenever, and at whichever coordinator, it is fetched. */
+/** A range of a plan. It names the same files in the same order whenever, and at whichever coordinator, it is fetched. */
 record Slice(
         TableRef table,
         @Nullable String where,
@@ -21,6 +22,7 @@ record Slice(
         try (Plan plan = table.client().plan(PlanRequest.where(where), table.version(), new Split(from, to))) {
             return plan.toList().stream()
                     .filter(file -> groups.holds(file.path()))
+                    .sorted(Comparator.comparing(DataFile::path))
                     .toList();
         }
     }
