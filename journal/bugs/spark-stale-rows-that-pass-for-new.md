@@ -10,7 +10,7 @@ if one application does both steps. `StaleRowsTest` has all eight. Near E4 and E
 - Rows that were collected by time travel, or from a feed of changes that names its end. The program has named their versions.
 
 **Second reading.** An independent model reviewer agrees that collected literals cannot be told from typed ones. But the argument does not hold for an overwrite: the other twins are refused too, and only a test demands that this one runs.
-Left to try: after a collect and another writer's commit, judge `INSERT OVERWRITE … VALUES` as a frame of the same rows is judged. For `SET n = 8` and time travel it holds, on the premise that plain updates and deliberate rollbacks must run.
+Tried: after a collect and another writer's commit, judge `INSERT OVERWRITE … VALUES` as a frame of the same rows is judged. That kept the append, but also refused the typed overwrite of `whatCannotBeLostStopsNoOverwrite`, so it was not kept. For `SET n = 8` and time travel it holds, on the premise that plain updates and deliberate rollbacks must run.
 
 What follows is how things stood before there was such a way out.
 

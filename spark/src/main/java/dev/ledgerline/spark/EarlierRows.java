@@ -46,23 +46,28 @@ final class EarlierRows {
      * The reads behind its frames, and behind the copies that it reads. Only other writers' commits count against a copy.
      *
      * @param takesUnlistedRows whether it removes or changes the rows that its source lacks. Stored rows of unknown origin
-     *     may then rest on any read, since another program can have written or moved them
+     *     may then rest on any read, since another program can have written or moved them, unless a known read covers the table
+     * @param readsAllFiles whether its own read of the table rules out no file
      */
-    static EarlierRows behindSources(TableRef table, boolean takesUnlistedRows) {
+    static EarlierRows behindSources(TableRef table, boolean takesUnlistedRows, boolean readsAllFiles) {
         List<Source.Untraced> rows = RunningStatement.untraced(table);
         List<Source.Stored> places = RunningStatement.placesBesides(table);
         TableMemory memory =
                 places.isEmpty() && rows.isEmpty() ? Provenance.memory(table) : Provenance.memoryUpToNow(table);
+        boolean isCovered = takesUnlistedRows && RunningStatement.covers(table);
+        boolean takesUnseenRows = takesUnlistedRows && !(readsAllFiles && isCovered);
+        Predicate<Source.Stored> isKnown =
+                place -> !memory.copies().certainAt(List.of(place)).isEmpty();
         List<TableMemory.Held> looks = new ArrayList<>(
-                takesUnlistedRows ? memory.copies().at(places) : memory.copies().latestAt(places));
-        if (takesUnlistedRows
-                && !places.isEmpty()
-                && memory.copies().certainAt(places).isEmpty()) {
+                takesUnseenRows ? memory.copies().at(places) : memory.copies().latestAt(places));
+        if (takesUnseenRows
+                && !places.stream().allMatch(isKnown)
+                && !(isCovered && places.stream().anyMatch(isKnown))) {
             looks.addAll(memory.copies().anywhere());
             looks.addAll(memory.latestBehind(ANY_COLLECTED));
         }
         looks.addAll(memory.behind(rows));
-        if (takesUnlistedRows) {
+        if (takesUnseenRows) {
             looks.addAll(memory.copiesBefore(rows));
         }
         return new EarlierRows(table, looks, memory.latestBehind(rows));

@@ -162,6 +162,58 @@ final class Provenance extends SparkListener {
         return known.sourcesOf(query, query.normalized());
     }
 
+    /** Comes after {@link #of(QueryExecution, TableRef)}, which waits for what Spark has to tell. */
+    static Coverage coverage(QueryExecution query, TableRef table) {
+        return of(query.sparkSession().sparkContext()).coverageOf(query.normalized(), Places.of(table));
+    }
+
+    private Coverage coverageOf(LogicalPlan query, Source.Stored table) {
+        return Coverage.of(query, leaf -> coverageOfLeaf(leaf, table));
+    }
+
+    private Coverage coverageOfLeaf(LogicalPlan leaf, Source.Stored table) {
+        if (leaf instanceof DataSourceV2Relation relation
+                && relation.table() instanceof ChangeTable feed
+                && feed.after() > 0) {
+            return Coverage.NONE;
+        }
+        Set<Source> sources = sourcesOf(leaf);
+        List<Coverage> noted = sources.stream()
+                .flatMap(source ->
+                        source instanceof Source.Covered rows && rows.table().equals(table)
+                                ? Stream.of(rows.coverage())
+                                : null)
+                .toList();
+        if (!noted.isEmpty()) {
+            return Coverage.widest(noted.stream());
+        } else if (tablesAmong(sources).stream().map(Places::of).anyMatch(table::equals)) {
+            return Coverage.WHOLE;
+        }
+        TableMemory memory = memories.get(table);
+        return memory == null ? Coverage.NONE : memory.copies().coverageAt(Source.Stored.among(sources));
+    }
+
+    /** With time travel, as the version that was then the newest. */
+    private static List<TableRef> tablesAmong(Set<Source> sources) {
+        return sources.stream()
+                .map(source -> source instanceof Source.TimeTravel earlier ? earlier.newest() : source)
+                .flatMap(source -> source instanceof TableRef table ? Stream.of(table) : null)
+                .toList();
+    }
+
+    /** Its plan will not be at hand when the RDD is read. */
+    private Set<Source> sourcesOfNewRdd(QueryExecution query) {
+        Set<Source> sources = sourcesOf(query, query.normalized());
+        List<Source.Stored> places = Source.Stored.among(sources);
+        sources.removeIf(Source.Covered.class::isInstance);
+        memories.forEach((table, memory) -> {
+            if (places.contains(table) || !memory.copies().at(places).isEmpty()) {
+                sources.add(new Source.Covered(table, coverageOf(query.normalized(), table)));
+            }
+        });
+        return sources;
+    }
+
     /** The VALUES of a statement have a line in its text. */
     private static boolean isFromProgram(LeafNode leaf) {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
@@ -277,7 +329,9 @@ final class Provenance extends SparkListener {
 
     private boolean isNoted(RDD<?> rdd) {
         return !sourcesByRdd.getOrDefault(rdd.id(), Set.of()).stream()
-                .allMatch(source -> source instanceof Source.Stored || source instanceof Source.TimeTravel);
+                .allMatch(source -> source instanceof Source.Stored
+                        || source instanceof Source.TimeTravel
+                        || source instanceof Source.Covered);
     }
 
     @Override
@@ -346,9 +400,7 @@ final class Provenance extends SparkListener {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
-                note(
-                        end.qe().executedPlan().execute().id(),
-                        sourcesOf(end.qe(), end.qe().normalized()));
+                note(end.qe().executedPlan().execute().id(), sourcesOfNewRdd(end.qe()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
             if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
@@ -396,18 +448,21 @@ final class Provenance extends SparkListener {
         }
         memories.forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
-                memory.copies().passedOn(from, destination);
+                Coverage coverage = memory.copies().at(from).isEmpty() ? Coverage.NONE : coverageOf(write, table);
+                memory.copies().passedOn(from, destination, coverage);
                 memory.stored(frames, destination.place());
             }
         });
-        for (Source source : sources) {
-            Source read = source instanceof Source.TimeTravel earlier ? earlier.newest() : source;
-            if (read instanceof TableRef table && !Places.of(table).equals(destination.place())) {
+        for (TableRef table : tablesAmong(sources)) {
+            if (!Places.of(table).equals(destination.place())) {
                 // A condition on an earlier version may name other columns.
                 String where = table.isTimeTravel() ? null : Scans.where(end.qe(), table);
                 memoryOf(table)
                         .copies()
-                        .made(destination.place(), Look.unannounced(Source.Way.DRIVER, table.version(), where, null));
+                        .made(
+                                destination.place(),
+                                Look.unannounced(Source.Way.DRIVER, table.version(), where, null),
+                                coverageOf(write, Places.of(table)));
             }
         }
     }

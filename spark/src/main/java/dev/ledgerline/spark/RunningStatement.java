@@ -178,10 +178,18 @@ final class RunningStatement {
                 .flatMap(batch -> Read.among(table, Provenance.of(batch, table).stream()));
     }
 
+    /** Whether a read of {@code table}, or a known copy of one, decides which of its rows the statement has. */
+    static boolean covers(TableRef table) {
+        return queries().anyMatch(query -> Provenance.coverage(query, table) != Coverage.NONE);
+    }
+
     private static Stream<Source> sources(TableRef table) {
+        return queries().flatMap(query -> Provenance.of(query, table).stream());
+    }
+
+    private static Stream<QueryExecution> queries() {
         QueryExecution statement = find().orElseThrow();
-        return Stream.concat(Stream.of(statement), feedingBatch(statement).stream())
-                .flatMap(query -> Provenance.of(query, table).stream());
+        return Stream.concat(Stream.of(statement), feedingBatch(statement).stream());
     }
 
     /** The folders and tables that its rows come from, apart from {@code table}. */

@@ -24,7 +24,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read scan = RunningStatement.scanned(target).orElse(null);
         String keys = table.insertOnlyMerge().map(InsertOnlyMerge::finish).orElse(null);
-        EarlierRows earlier = earlierRows(target, false);
+        EarlierRows earlier = earlierRows(target, false, null);
         Read read =
                 read().map(all -> earlier.mayExist() ? all : all.byKeys(keys)).orElse(null);
         if (scan != null) {
@@ -66,7 +66,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         }
         TableRef version = read == null ? table.ref() : table.ref().at(read.newest());
         FileSelection files = filesOf(version, predicates);
-        EarlierRows earlier = earlierRows(version, !isOfAllFiles(read));
+        EarlierRows earlier = earlierRows(version, true, read);
         if (read != null) {
             earlier.requireUnchanged();
         }
@@ -93,7 +93,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect rewrite(String operation, @Nullable FileSelection files) {
         TableRef target = table.ref();
         Read read = read().orElse(null);
-        EarlierRows earlier = earlierRows(target, !isOfAllFiles(read) && RunningStatement.changesUnmatchedRows())
+        EarlierRows earlier = earlierRows(target, RunningStatement.changesUnmatchedRows(), read)
                 .requireUnchanged();
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
         if (!goesByKeys || !operation.equals("delete")) {
@@ -126,7 +126,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect mark(String operation, @Nullable FileSelection files) {
         boolean readsOtherRows = read().isPresent()
                 || isolation.readVersion() != null
-                || earlierRows(table.ref(), RunningStatement.changesUnmatchedRows())
+                || earlierRows(table.ref(), RunningStatement.changesUnmatchedRows(), null)
                         .mayExist()
                 || RunningStatement.mayRelyOnUnchangedRows();
         return rewrite(operation, files).marking(readsOtherRows ? Effect.Marks.BY_FILE : Effect.Marks.BY_ROW);
@@ -158,14 +158,9 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
                 .map(read -> new Read(versions.oldest(), versions.newest(), read.where()));
     }
 
-    /** Such a statement has seen whatever it removes. */
-    private static boolean isOfAllFiles(@Nullable Read read) {
-        return read != null && read.where() == null;
-    }
-
-    private EarlierRows earlierRows(TableRef version, boolean takesUnlistedRows) {
+    private EarlierRows earlierRows(TableRef version, boolean takesUnlistedRows, @Nullable Read read) {
         return isolation.followsEarlierReads()
-                ? EarlierRows.behindSources(version, takesUnlistedRows)
+                ? EarlierRows.behindSources(version, takesUnlistedRows, read != null && read.where() == null)
                 : EarlierRows.none(version);
     }
 

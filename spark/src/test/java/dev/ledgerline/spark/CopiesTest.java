@@ -120,6 +120,57 @@ class CopiesTest extends OnSpark {
         runOnceItSaysThatItsRowsArePlainValues(table, () -> overwriteFrom(moved));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM $T WHERE part = 'a'",
+                "SELECT * FROM $T WHERE id % 2 = 1",
+                "SELECT max(id) id, 'a' part FROM $T",
+                "SELECT * FROM $T ORDER BY id LIMIT 1",
+                "SELECT id, part FROM $T WITH (readChangeFeed = true, startingVersion = $LAST)"
+            })
+    void someFreshRowsDoNotVouchForAMovedCopyBesideThem(String query) throws Exception {
+        copyTo("first");
+        String moved = "parquet.`" + Files.move(folder.resolve("first"), folder.resolve("moved")) + "`";
+        appendOutside(table, 4, "d");
+        appendOutside(table, 5, "d");
+        Dataset<Row> some = spark.sql(query.replace("$T", table)
+                .replace("$LAST", Long.toString(Jobs.clientOf(table).describe().version())));
+        some.createOrReplaceTempView("direct");
+        some.localCheckpoint().createOrReplaceTempView("kept");
+
+        for (String fresh : List.of("direct", "kept", write(some, "fresh"))) {
+            String both = "(TABLE " + fresh + " UNION TABLE " + moved + ")";
+            assertRefused(table, () -> overwriteFrom(both));
+            assertRefused(
+                    table,
+                    () -> sql("MERGE INTO " + table + " t USING (SELECT DISTINCT id FROM " + both
+                            + ") s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TABLE $FRESH UNION ALL TABLE $OTHER",
+                "SELECT f.* FROM (SELECT * FROM $FRESH WHERE id % 2 = 0) f LEFT JOIN $OTHER USING (id)",
+                "WITH f AS (TABLE $FRESH) SELECT * FROM f WHERE id NOT IN (SELECT id FROM $OTHER) UNION TABLE $OTHER",
+                "SELECT * FROM $OTHER FULL JOIN $FRESH USING (id, part) WHERE id % 2 = 0"
+            })
+    void aFreshReadMayBeJoinedOrExtendedWithOtherRows(String query) throws Exception {
+        String other = write(spark.sql("SELECT 9 id, 'z' part"), "unrelated");
+        String rows = "(" + query.replace("$OTHER", other) + ")";
+        copyTo("last_round");
+        appendOutside(table, 4, "d");
+
+        overwriteFrom(rows.replace("$FRESH", write(spark.table(copyTo("fresh")), "passed_on")));
+        overwriteFrom(rows.replace("$FRESH", table).replace("id % 2 = 0", "coalesce(id, 0) % 2 = 0"));
+        spark.table(table).localCheckpoint().createOrReplaceTempView("kept");
+        overwriteFrom(rows.replace("$FRESH", "kept"));
+
+        assertThat(ReadsOfTheTargetTest.ids(table)).contains(4);
+    }
+
     @Test
     void soMayThoseInAFolderThatTheJobHasSinceFilledWithOtherRows() throws Exception {
         copyTo("kept");

@@ -43,6 +43,16 @@ class ReplaceTest extends OnSpark {
     }
 
     @Test
+    void aConditionChoosesWhatIsRemovedAndNotWhatIsInserted() {
+        sql(
+                "CREATE TABLE ledger.beyond (id INT, p INT) PARTITIONED BY (p)",
+                "INSERT INTO ledger.beyond VALUES (1, 1), (2, 2)",
+                "INSERT INTO ledger.beyond REPLACE WHERE p = 1 VALUES (3, 1), (4, 2)");
+
+        assertThat(ReadsOfTheTargetTest.ids("ledger.beyond")).containsExactlyInAnyOrder(2, 3, 4);
+    }
+
+    @Test
     void everyWayToReplaceATableIsOneCommitThatKeepsItsHistory() throws Exception {
         create("again");
         TableInfo before = client.table("again").describe();
