@@ -51,7 +51,8 @@ final class LedgerlineConnector implements Connector {
     public ConnectorSplitManager getSplitManager() {
         return (transaction, session, table, dynamicColumns, constraint) -> new SplitSource(
                 tables,
-                (TableScan) table,
+                ((TableScan) table).narrowedTo(KeptFilter.bounds(constraint)),
+                MissedZero.byFilter(constraint),
                 context.getNodeManager().getWorkerNodes().size(),
                 background);
     }
