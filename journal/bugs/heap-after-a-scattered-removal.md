@@ -9,12 +9,14 @@ One slot had 7.5 MB, since its commit removed every fifteenth of 60M files. The 
 
 **Cause.** Each thread that missed the slot in the cache read and decoded it, and reserved nothing.
 
-**Fix.** `LargeSlots` lets two threads read a slot side by side. Further ones ask for its size, and share one read if it has 128 KiB or more.
-Such a slot is decoded within the allowance for decoding, and only if no thread still holds it, whatever the cache has dropped.
+**Fix.** A slot of 128 KiB or more counts against an allowance, from before it is fetched until its reader takes the next. One reader may take half of that, so a slow one does not stop the others.
+A reader asks for the size first unless that half is free. Threads that want the same slot share one read, and one decoded copy for as long as any holds it. A takeover never waits for this memory.
+
+At first only the copies of each slot were bounded. A hundred requests for 24 different slots of 3 MB still ended the coordinator (`verification/finds/core/50`). Now it lives: 82 of 200 were answered, and the others got `busy`.
 
 **Not shown.** The overflow at 60M files never repeated, in four tries before the fix, so only reading links it to this cause.
-A slot that is in use but not in the cache still counts against nothing, which matters if threads hold many different large slots at once.
 
-**Test.** `OneOutcomeTest.readersOfALargeSlotShareOneCopyThoughTheCacheHasNone`.
+**Test.** In `OneOutcomeTest`: `readersOfALargeSlotShareOneCopyThoughTheCacheHasNone`, `aLargeSlotCountsForAsLongAsItsReaderHasItInHand` and `onlyALargeSlotWaitsWhileOthersHaveTheMemory`.
+The question for a size used not to count towards a store's silence: `aQuestionForTheSizeOfASlotCountsAsSilenceWhileItHangs`.
 
-**Cost.** One more request for the third and later readers of one slot at one time, and a second checksum of a large slot.
+**Cost.** One more request for a slot while two other reads of slots are under way in the process, and a second checksum of a large slot. A request that waits 10 s for this memory gets `busy`.

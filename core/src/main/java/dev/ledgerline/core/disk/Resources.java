@@ -18,6 +18,7 @@ public record Resources(
         Cache cache,
         Allowance replays,
         Allowance slotsAhead,
+        Allowance largeSlots,
         Allowance restores,
         LocalDisk disk,
         IoScheduler io)
@@ -86,6 +87,7 @@ public record Resources(
                 new Cache(counted - budget, platform),
                 replays,
                 new Allowance("slots read ahead", counted / 10, platform),
+                new Allowance("reading large commits", counted / 6, platform),
                 new Allowance("restores", counted / 6, platform),
                 disk,
                 io);

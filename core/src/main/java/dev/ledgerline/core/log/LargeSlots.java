@@ -3,20 +3,24 @@ package dev.ledgerline.core.log;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.memory.SharedLoads;
+import dev.ledgerline.core.runtime.IoClass;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the copies of a slot of megabytes few, however many threads want it and whether or not the cache has room. Thread-safe. */
+/** Keeps the slots of megabytes in memory few, however many threads want them and whether or not the cache has room. Thread-safe. */
 final class LargeSlots {
     private static final int LARGE_BYTES = 128 << 10;
 
-    /** So many threads may read one slot at once without first asking for its size. */
-    private static final int UNSHARED_READERS = 2;
+    /** The stored bytes, and what they usually decode to. */
+    private static final int HELD_BYTES_PER_BYTE = 4;
 
     /** At worst, for the epochs of apps with short names. */
     private static final int DECODED_BYTES_PER_BYTE = 10;
@@ -25,7 +29,7 @@ final class LargeSlots {
 
     private final Cache cache;
     private final SharedLoads loads;
-    private final Map<SlotName, Integer> readers = new ConcurrentHashMap<>();
+    private final Allowance allowance;
     private final Map<Content, Slot> inUse = Caffeine.newBuilder()
             .executor(Runnable::run)
             .weakValues()
@@ -34,19 +38,65 @@ final class LargeSlots {
 
     LargeSlots(Resources resources) {
         this.cache = resources.cache();
+        this.allowance = resources.largeSlots();
         this.loads = new SharedLoads(resources.platform());
     }
 
-    /** Runs {@code fetch}, or takes the slot from another thread's. Absence is never shared, since that read began earlier. */
-    Optional<Slot> read(SlotName name, LongSupplier storedBytes, Supplier<Optional<Slot>> fetch) {
-        int count = readers.merge(name, 1, Integer::sum);
-        try {
-            return count > UNSHARED_READERS && storedBytes.getAsLong() >= LARGE_BYTES
-                    ? loads.get(name, fetch).or(fetch)
-                    : fetch.get();
-        } finally {
-            readers.computeIfPresent(name, (same, left) -> left == 1 ? null : left - 1);
+    Room newRoom() {
+        return new Room();
+    }
+
+    /** One reader's memory for the slot that it has in hand, until it takes the next. For one thread at a time. */
+    final class Room implements AutoCloseable {
+        private Allowance.@Nullable Share share;
+
+        /**
+         * Runs {@code fetch}, which tells how many bytes it got, or takes the slot from another thread's. It first asks
+         * for the size, unless there is room for any. Absence is never shared, since that read began earlier.
+         */
+        Optional<Slot> read(SlotName name, LongSupplier storedBytes, Function<LongConsumer, Optional<Slot>> fetch) {
+            close();
+            Allowance.Share ample = allowance.tryTake(mostForOne());
+            if (ample != null) {
+                share = ample;
+                return fetch.apply(bytes -> ample.keep(heldFor(bytes)));
+            }
+            Supplier<Optional<Slot>> counted = () -> fetch.apply(bytes -> {});
+            // A takeover reads one slot at a time, and must not queue behind requests.
+            long size = IoClass.current() == IoClass.LOG ? 0 : storedBytes.getAsLong();
+            if (size < LARGE_BYTES) {
+                return counted.get();
+            }
+            return loads.get(name, () -> {
+                        awaitFor(size);
+                        return counted.get();
+                    })
+                    .or(counted);
         }
+
+        void awaitFor(long storedBytes) {
+            close();
+            if (storedBytes >= LARGE_BYTES && IoClass.current() != IoClass.LOG) {
+                share = allowance.take(heldFor(storedBytes));
+            }
+        }
+
+        @Override
+        public void close() {
+            if (share != null) {
+                share.close();
+                share = null;
+            }
+        }
+    }
+
+    private long heldFor(long storedBytes) {
+        return storedBytes < LARGE_BYTES ? 0 : Math.min(mostForOne(), HELD_BYTES_PER_BYTE * storedBytes);
+    }
+
+    /** So one slow reader does not stop the others. */
+    private long mostForOne() {
+        return allowance.totalBytes() / 2;
     }
 
     /** Runs {@code decode}, unless some thread still holds what these bytes decode to. */

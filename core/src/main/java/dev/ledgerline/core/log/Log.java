@@ -138,7 +138,9 @@ public final class Log {
 
     /** Returns null if the slot is absent, which a cache never decides. */
     public @Nullable Slot read(long number) {
-        return objects.read(terms.nameOf(number), true);
+        try (LargeSlots.Room room = objects.newRoom()) {
+            return objects.read(terms.nameOf(number), true, room);
+        }
     }
 
     /** Decodes the stored bytes of a slot that is in the log, wherever they came from. */

@@ -9,6 +9,7 @@ import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and decodes a log's slots by their names, and keeps recent ones in memory and on the local disk. Thread-safe. */
@@ -51,17 +52,28 @@ final class SlotObjects {
     }
 
     @Nullable
-    Slot read(SlotName name, boolean keep) {
+    Slot read(SlotName name, boolean keep, LargeSlots.Room room) {
         Slot cached = cached(name);
         if (cached != null) {
             return cached;
         }
-        return large.read(name, () -> store.size(name.objectName()), () -> Optional.ofNullable(fetch(name, keep)))
+        return room.read(
+                        name,
+                        () -> silence.watch(() -> store.size(name.objectName())),
+                        got -> Optional.ofNullable(fetch(name, keep, got)))
                 .orElse(null);
+    }
+
+    LargeSlots.Room newRoom() {
+        return large.newRoom();
     }
 
     @Nullable
     Slot fetch(SlotName name, boolean keep) {
+        return fetch(name, keep, bytes -> {});
+    }
+
+    private @Nullable Slot fetch(SlotName name, boolean keep, LongConsumer got) {
         byte[] bytes;
         try {
             bytes = silence.watch(() -> Optional.ofNullable(store.read(name.objectName())))
@@ -71,6 +83,7 @@ final class SlotObjects {
             silence.end();
             return requireFit(name, Envelope.SLOT.readOversized(store, name.objectName(), Slot.class, e));
         }
+        got.accept(bytes == null ? 0 : bytes.length);
         return bytes == null ? null : keep ? open(name, bytes) : decode(name, bytes);
     }
 

@@ -40,6 +40,7 @@ public final class SlotReader implements AutoCloseable {
     }
 
     private final SlotObjects objects;
+    private final LargeSlots.Room room;
     private final Terms terms;
     private final Storage storage;
     private final Use use;
@@ -54,6 +55,7 @@ public final class SlotReader implements AutoCloseable {
     /** @param likelyLast the slots up to here exist and will probably be wanted, so they are asked for together */
     SlotReader(SlotObjects objects, Terms terms, Storage storage, Use use, long first, long likelyLast, long last) {
         this.objects = objects;
+        this.room = objects.newRoom();
         this.terms = terms;
         this.storage = storage;
         this.use = use;
@@ -100,6 +102,7 @@ public final class SlotReader implements AutoCloseable {
     public void close() {
         fetched.values().forEach(some -> some.memory.run());
         fetched.clear();
+        room.close();
     }
 
     private boolean lacks(long number) {
@@ -111,12 +114,14 @@ public final class SlotReader implements AutoCloseable {
 
     /** Slots are decoded one at a time, since that can take twenty times their size. */
     private @Nullable Slot atHand(long number) {
+        room.close();
         sizes.remove(number);
         SlotName name = terms.nameOf(number);
         Fetched some = fetched.remove(number);
         if (some != null) {
             try {
                 if (some.name.equals(name)) {
+                    room.awaitFor(some.bytes.length);
                     return use == Use.KEEP ? objects.open(name, some.bytes) : objects.decode(name, some.bytes);
                 }
             } finally {
@@ -134,7 +139,7 @@ public final class SlotReader implements AutoCloseable {
         AtomicReference<@Nullable Slot> slot = new AtomicReference<>();
         storage.resources().cores().forEachBlocking((int) Math.min(last - next + 1, Math.max(1, width)), i -> {
             if (i == 0) {
-                slot.set(objects.read(terms.nameOf(next), use == Use.KEEP));
+                slot.set(objects.read(terms.nameOf(next), use == Use.KEEP, room));
             } else if (lacks(next + i)) {
                 fetch(next + i);
             }

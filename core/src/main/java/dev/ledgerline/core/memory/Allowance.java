@@ -121,6 +121,10 @@ public final class Allowance {
         return new Share(bytes);
     }
 
+    public long totalBytes() {
+        return totalBytes;
+    }
+
     public synchronized long usedBytes() {
         return usedBytes;
     }

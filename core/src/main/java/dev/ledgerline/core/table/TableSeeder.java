@@ -47,6 +47,7 @@ public final class TableSeeder {
                         resources.cache(),
                         resources.replays(),
                         resources.slotsAhead(),
+                        resources.largeSlots(),
                         resources.restores(),
                         resources.disk(),
                         resources.io()));

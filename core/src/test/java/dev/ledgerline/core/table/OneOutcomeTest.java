@@ -26,6 +26,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sequence.TableLog;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -467,6 +469,54 @@ class OneOutcomeTest {
 
         assertThat(held.commits().get(0).restoredEpochs()).hasSize(10_000);
         assertThat(table.log().require(number)).withFailMessage("a second copy").isSameAs(held);
+    }
+
+    @Test
+    void aLargeSlotCountsForAsLongAsItsReaderHasItInHand() {
+        commitEpochsOfManyApps();
+        long number = States.newestOf(sequencer.table()).slot();
+        TableLog table = sequencer.table().log();
+        Allowance memory = table.storage().resources().largeSlots();
+        table.storage().resources().cache().clear();
+        AtomicLong counted = new AtomicLong();
+
+        table.log().readFrom(number, number, slot -> counted.addAndGet(memory.usedBytes()) > 0);
+
+        assertThat(counted).hasValueGreaterThan(500_000);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void onlyALargeSlotWaitsWhileOthersHaveTheMemory() {
+        commitEpochsOfManyApps();
+        long number = States.newestOf(sequencer.table()).slot();
+        TableLog table = sequencer.table().log();
+        table.storage().resources().cache().clear();
+
+        try (Allowance.Share unused = table.storage().resources().largeSlots().take(Long.MAX_VALUE)) {
+            assertThat(table.log().require(number - 1).number()).isEqualTo(number - 1);
+            assertRefused(ErrorCode.BUSY, () -> table.log().require(number));
+        }
+
+        assertThat(table.log().require(number).number()).isEqualTo(number);
+    }
+
+    @Test
+    void aQuestionForTheSizeOfASlotCountsAsSilenceWhileItHangs() {
+        long number = States.newestOf(sequencer.table()).slot();
+        TableLog table = sequencer.table().log();
+        table.storage().resources().cache().clear();
+        AtomicBoolean wasSilent = new AtomicBoolean();
+        sequencer.pauseAt(step -> true, () -> {
+            cluster.clock.advance(Duration.ofSeconds(2));
+            wasSilent.set(table.log().hasBeenSilentFor(Duration.ofSeconds(1)));
+        });
+
+        try (Allowance.Share unused = table.storage().resources().largeSlots().take(Long.MAX_VALUE)) {
+            table.log().require(number);
+        }
+
+        assertThat(wasSilent).isTrue();
     }
 
     @Test
