@@ -8,7 +8,7 @@ These causes are fixed. [The promise](failover-on-busy-coordinators.md) is still
 
 | Cause | Fix | Test |
 | --- | --- | --- |
-| A write that had waited for 0.5 s took a place and a thread, at the follower and at the sequencer. Such writes held all places, so no new one was prepared meanwhile | It takes one when its peer misses a ping, or after 3 s | none for the 3 s |
+| A write that had waited for 0.5 s took a place and a thread, at the follower and at the sequencer. Such writes held all places, so no new one was prepared meanwhile | It takes one when its peer misses a ping, or after 3 s | `HttpPeersTest.aWriteThatWaitsTakesAPlaceOnlyAfterThreeSeconds` |
 | Each conflict held its place for a proof of the log, to see whether the columns had changed | Only the conflict that says so does | `BacklogTest.aConflictCostsTheFollowerNoCall` |
 | A queued read began its proof only at its turn | A plan or a description rests on any proof that began after it arrived, as invariant 4 allows | `aReadRestsOnAProofThatBeganWhileItWaited`, `butNotOnOneThatBeganBeforeItArrivedAndEndedAfter` |
 | A request for a free name listed its records six times | Three times | `aRequestForAFreeNameListsItsRecordsTwice`, which leaves out the admission |

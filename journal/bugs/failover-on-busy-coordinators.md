@@ -137,8 +137,6 @@ The four before it also fetched runs of keys together, which showed no gain and 
 
 These causes were seen in stacks and logs, and remain:
 
-- A roll call waits a second for a member that has long been silent. The loser of a takeover makes one while it holds the lock for which the table's writes wait.
-- A sequencer was deposed just after its network was mended. An answered ping does not lower the `FailureDetector`'s suspicion, which may be why.
 - One table in a failover can hold seven eighths of a lane.
 - A new process takes 1.3 to 3 s to read a table, and a second or more to fetch runs for its first commits.
 - Libraries keep some 20 MiB of the heap, where `Resources` allows for less. The collector takes 20 to 40% of a busy coordinator's time.
@@ -153,3 +151,11 @@ No earlier commit ran so, so the cores and the fixes cannot be told apart.
 | 91002 | every promise kept | 2.25 s | 243 MiB of 256 |
 | 70107 | every promise kept | 2.95 s | 242 MiB of 256 |
 | 91077 | **failed** | 8.49 s | 243 MiB of 256 |
+
+## After a second fault
+
+The long waits of seed 91077 came when two coordinators were paused just after two had been cut off from the store. [Seven causes](survivor-refused-its-clients.md) were removed.
+One run of that seed followed, beside builds and tests. That pause cost 2.1 s, but **the run failed**: 13 of 2,072 waits passed 3 s. It broke no other promise.
+One took 3.2 s while two were cut off from the store. The others began with a terminated coordinator that took 20 s to come back, and were not traced.
+
+Nothing was tried for the hundred tables. Their test allows four calls to the store for each takeover and commit, which is fewer than the protocol's writes alone.

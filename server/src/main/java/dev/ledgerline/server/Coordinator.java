@@ -22,6 +22,7 @@ import dev.ledgerline.server.peer.HttpLenders;
 import dev.ledgerline.server.peer.HttpPeers;
 import dev.ledgerline.server.peer.MemberRoutes;
 import dev.ledgerline.server.peer.PeerRoutes;
+import dev.ledgerline.server.peer.QueuesInFailover;
 import dev.ledgerline.server.readiness.PlanSamples;
 import dev.ledgerline.server.readiness.Readiness;
 import dev.ledgerline.server.readiness.ReadinessRoutes;
@@ -118,8 +119,10 @@ public final class Coordinator implements AutoCloseable {
                 rates::sequencing));
         maintenance = own(Maintenance.start(ledger));
 
+        QueuesInFailover queues = new QueuesInFailover(admission, peers, ledger);
         Ticker ticker = own(new Ticker());
         ticker.every(Duration.ofMillis(250), () -> {
+            queues.review();
             listener.enforceDeadlines();
             admission.uploads().cutOffStalled(resources.memory().isStarved(MemoryBudget.Use.COMMIT) ? 1 : 0);
         });

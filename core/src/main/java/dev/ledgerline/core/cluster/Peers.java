@@ -57,6 +57,11 @@ public interface Peers {
         return 0;
     }
 
+    /** Whether any reply has just come from the peer, even one that says it cannot sequence. Asks nothing. */
+    default boolean hasJustReplied(String address) {
+        return false;
+    }
+
     /** Whether the peer answers, and says that it {@link Ledger#canRead}. */
     boolean isAlive(String address);
 

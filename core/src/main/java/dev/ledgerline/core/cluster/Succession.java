@@ -36,6 +36,7 @@ final class Succession {
     /** Longer than a full collection of a small heap, or the pause with which a busy term begins. */
     private static final Duration LONG_QUIET = Duration.ofMillis(1500);
 
+    private static final Duration LOOKS_APART = Duration.ofMillis(100);
     private static final Duration TIME_TO_BE_WITNESSED = Duration.ofSeconds(1);
     private static final Duration FAILOVER = Duration.ofSeconds(3);
     private static final int FENCE_RACES = 3;
@@ -155,8 +156,9 @@ final class Succession {
                     && health.hasHeard(silent)
                     && reachesWitnessOf(silent, this::answersPromptly)
                     && !isBack(silent);
-            boolean isGone =
-                    depose(silent, sinceNanos, isPlainlyCutOff) || (mayJudge && isCutOff(silent) && outrun(silent));
+            boolean isGone = depose(silent, sinceNanos, isPlainlyCutOff)
+                    || (mayJudge && isCutOff(silent) && outrun(silent))
+                    || outlastPause(silent);
             return () -> isGone;
         } catch (LedgerlineException e) {
             return () -> {
@@ -165,10 +167,37 @@ final class Succession {
         }
     }
 
-    /** A third that answers may only mean that this process's own network has been mended, so it is asked again. */
+    /**
+     * Waits out the longer quiet that a process which reaches nobody allows. If the others are frozen, a client that it
+     * refused would first wait for each of them. Returns whether the term has ended.
+     */
+    private boolean outlastPause(Entry.Fence silent) {
+        if (!missesAll.getAsBoolean() || !mayServeOthers(silent)) {
+            return false;
+        }
+        TableState last = lookIn(silent);
+        while (last != null && mayServeOthers(silent)) {
+            platform.sleep(LOOKS_APART);
+            TableState next = lookIn(silent);
+            if (next != null && (next.slot() != last.slot() || !missesAll.getAsBoolean())) {
+                return false;
+            }
+            last = next;
+        }
+        if (last != null) {
+            takeOver(last);
+        }
+        return lookIn(silent) == null;
+    }
+
+    /**
+     * A third that answers may only mean that this process's own network has been mended, so it is asked again. One
+     * that replies that it is stuck, while its log moves, is working off a backlog.
+     */
     private boolean isCutOff(Entry.Fence silent) {
         return (health.hasHeard(silent) ? reachesWitnessOf(silent, peers::isAlive) : wasMuteFromTheStart(silent))
-                && !isBack(silent);
+                && !isBack(silent)
+                && !peers.hasJustReplied(silent.address());
     }
 
     /**

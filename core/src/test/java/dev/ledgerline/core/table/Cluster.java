@@ -187,6 +187,9 @@ final class Cluster implements AutoCloseable {
         /** The peers that answer even a short ping. */
         final Set<String> prompt = new HashSet<>();
 
+        /** The peers that reply to a ping, but only that their store fails. */
+        final Set<String> stuck = new HashSet<>();
+
         final Set<String> suspects = new HashSet<>();
 
         private final String address;
@@ -316,6 +319,11 @@ final class Cluster implements AutoCloseable {
         @Override
         public double suspicion(String peer) {
             return suspects.contains(peer) ? 1 : 0;
+        }
+
+        @Override
+        public boolean hasJustReplied(String peer) {
+            return stuck.contains(peer);
         }
 
         @Override

@@ -14,6 +14,7 @@ import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -248,6 +249,88 @@ class FailoverTest {
         third.append(1);
 
         assertThat(takesOverAfterASecondAlone(third)).isTrue();
+    }
+
+    @Test
+    void aDeposedSequencerKeepsAWriteUntilItHasOutlastedTwoFrozenMembers() {
+        Stream.of(heir, third).forEach(this::missOld);
+        third.assertCurrent();
+        old.assertCurrent();
+        old.prompt.clear();
+        old.hearsPings = false;
+        AtomicLong frozenNanos = new AtomicLong();
+        old.link = delivery -> {
+            heir.append(1);
+            frozenNanos.set(cluster.clock.nanoTime());
+            cluster.clock.advance(Duration.ofSeconds(1));
+            old.suspects.addAll(List.of("b", "c"));
+            throw new PeerUnreachableException("frozen");
+        };
+
+        old.append(1);
+
+        assertThat(Duration.ofNanos(cluster.clock.nanoTime() - frozenNanos.get()))
+                .isLessThan(Duration.ofSeconds(3));
+        assertThat(sequencer()).isEqualTo("old");
+    }
+
+    @Test
+    void aSequencerIsNotMuteBecauseWhoeverComplainsHasLostTheStore() {
+        old.prompt.clear();
+        old.stuck.add(third.self());
+
+        complaintOf(third).arrive();
+
+        old.append(1);
+        assertThat(sequencer()).isEqualTo("old");
+    }
+
+    @Test
+    void aLateComplaintDoesNotKeepADeposedSequencerFromTakingOver() {
+        Cluster.Delivery complaint = complaintOf(third);
+        TableFixture.takeOver(heir.table());
+        old.prompt.clear();
+
+        complaint.arrive();
+
+        old.assertCurrent();
+        TableFixture.takeOver(old.table());
+        assertThat(sequencer()).isEqualTo("old");
+    }
+
+    @Test
+    void aSequencerThatRepliesAndWritesIsNotCutOffThoughItsSlotsAreSlow() {
+        cluster.clock.advance(Duration.ofSeconds(5));
+        heir.ledger.watch();
+        third.append(1);
+        third.prompt.remove("old");
+        third.stuck.add("old");
+
+        failToReachOldWhileItWrites(third);
+
+        assertThat(sequencer()).isEqualTo("old");
+    }
+
+    private Cluster.Delivery complaintOf(Cluster.Node node) {
+        node.append(1);
+        List<Cluster.Delivery> complaints = new ArrayList<>();
+        node.complaintLink = complaint -> {
+            complaints.add(complaint);
+            return new byte[0];
+        };
+        node.prompt.clear();
+        node.hearsPings = false;
+        failToReachOldWhileItWrites(node);
+        return complaints.get(0);
+    }
+
+    private void failToReachOldWhileItWrites(Cluster.Node node) {
+        node.link = delivery -> {
+            throw new PeerUnreachableException("no answer");
+        };
+        cluster.clock.onNextSleepOf(Duration.ofMillis(250), () -> old.append(1));
+        assertThatThrownBy(() -> node.send(Edit.add("late", 1), CommitOptions.NONE))
+                .hasMessageContaining("sequencer did not answer");
     }
 
     private boolean takesOverAfterASecondAlone(Cluster.Node node) {

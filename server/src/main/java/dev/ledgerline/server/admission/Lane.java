@@ -47,6 +47,7 @@ public final class Lane {
     private final Map<String, Integer> takenByTable = new HashMap<>();
     private final Map<Kind, Integer> takenByKind = new HashMap<>();
     private final Map<Kind, Long> provedQuickNanos = new HashMap<>();
+    private long shedsFromNanos;
 
     /** How many may wait, and for how long. */
     record Limits(int maxWaiting, Duration maxWait) {}
@@ -83,6 +84,7 @@ public final class Lane {
         this.maxWait = maxWait;
         this.inOverload = inOverload;
         this.nanoClock = nanoClock;
+        this.shedsFromNanos = nanoClock.getAsLong();
         this.overload = new OverloadDetector(nanoClock.getAsLong());
     }
 
@@ -119,6 +121,26 @@ public final class Lane {
 
     public synchronized boolean isOverloaded() {
         return overload.isOverloaded();
+    }
+
+    /** Keeps the usual limits for so long, even in an overload. The newest still go first. */
+    public synchronized void suspendShedding(Duration period) {
+        shedsFromNanos = nanoClock.getAsLong() + period.toNanos();
+    }
+
+    private boolean isShedding() {
+        return overload.isOverloaded() && nanoClock.getAsLong() - shedsFromNanos >= 0;
+    }
+
+    /** Answers {@code busy} to new work that has waited so long. That is no sign of an overload. */
+    public void turnAway(Duration waited, String detail) {
+        long now = nanoClock.getAsLong();
+        List<Waiter> overdue;
+        synchronized (this) {
+            overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > waited.toNanos());
+            endOverloadIfEmpty();
+        }
+        overdue.forEach(waiter -> waiter.caller.refuse(new Refusal(detail)));
     }
 
     /** Notes that a request got its place only after its client had given up. */
@@ -162,7 +184,7 @@ public final class Lane {
                         caller.client(),
                         caller.kind(),
                         new Waiter(caller, admitted, nanoClock.getAsLong()));
-                if (waiting.size() > (overload.isOverloaded() ? inOverload.maxWaiting : maxWaiting)) {
+                if (waiting.size() > (isShedding() ? inOverload.maxWaiting : maxWaiting)) {
                     shed = waiting.removeGreediest(!overload.isOverloaded());
                     stillWaiting = waiting.size();
                     noteLost(1);
@@ -185,7 +207,7 @@ public final class Lane {
         int wanted;
         synchronized (this) {
             overload.review(now);
-            limit = overload.isOverloaded() ? inOverload.maxWait : maxWait;
+            limit = isShedding() ? inOverload.maxWait : maxWait;
             overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > limit.toNanos());
             noteLost(overdue.size());
             overdueReturns = returning.removeOverdue(waiter -> now - waiter.sinceNanos > maxWait.toNanos());

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class FailureDetector {
     private static final double LEAST_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
     private static final double MOST_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final double FAILOVER_NANOS = Duration.ofSeconds(3).toNanos();
     private static final double HALF_LIFE_NANOS = Duration.ofSeconds(15).toNanos();
     private static final int TIMES_LONGEST_SILENCE = 2;
 
@@ -27,7 +28,15 @@ final class FailureDetector {
         return peers.computeIfAbsent(address, unused -> new Peer());
     }
 
+    /** Whether some peer fell silent so lately that its tables may be changing hands. */
+    boolean hasJustMissedAny() {
+        return peers.values().stream()
+                .map(Peer::silenceNanos)
+                .anyMatch(nanos -> nanos >= LEAST_PATIENCE_NANOS && nanos < FAILOVER_NANOS);
+    }
+
     final class Peer {
+        private @Nullable Long heardNanos;
         private @Nullable Long silentSinceNanos;
         private boolean refuses;
         private double earnedNanos = MOST_PATIENCE_NANOS;
@@ -48,7 +57,17 @@ final class FailureDetector {
                 earnedAtNanos = clock.getAsLong();
             }
             silentSinceNanos = null;
+            heardNanos = clock.getAsLong();
             refuses = false;
+        }
+
+        synchronized boolean wasJustHeard() {
+            return heardNanos != null && clock.getAsLong() - heardNanos < LEAST_PATIENCE_NANOS;
+        }
+
+        /** Whether it has had all the time that any peer gets. */
+        synchronized boolean isLongSilent() {
+            return silenceNanos() >= MOST_PATIENCE_NANOS;
         }
 
         synchronized void refusedConnection() {

@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.CompletableResponseListener;
@@ -71,8 +72,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
     private final @Nullable Tokens tokens;
     private final HttpClient http = new HttpClient();
     private final FailureDetector detector = new FailureDetector(System::nanoTime);
-    private final Pings pings = new Pings(http, SILENCE);
-    private final Pings lastChances = new Pings(http, Pings.INTERVAL);
+    private final Pings pings = new Pings(http, SILENCE, this::heard);
+    private final Pings lastChances = new Pings(http, Pings.INTERVAL, this::heard);
 
     /** @param callers how many threads may call at once */
     public HttpPeers(String self, @Nullable Tokens tokens, @Nullable SSLContext tls, int callers) {
@@ -191,9 +192,10 @@ public final class HttpPeers implements Peers, AutoCloseable {
         try {
             CompletableFuture<ContentResponse> coming =
                     new CompletableResponseListener(timed(address, request), PeerRoutes.MAX_MESSAGE_BYTES).send();
-            ContentResponse reply = question.isRollCall()
-                    ? coming.get(patience.toNanos(), TimeUnit.NANOSECONDS)
-                    : awaitUnlessSuspect(address, coming, patience);
+            ContentResponse reply = awaitUnless(
+                    question.isRollCall() ? missesLastChance(address) : () -> suspicion(address) >= 1,
+                    coming,
+                    patience);
             return reply.getStatus() == 200 ? reply.getContent() : new byte[0];
         } catch (ExecutionException | TimeoutException e) {
             return new byte[0];
@@ -216,7 +218,13 @@ public final class HttpPeers implements Peers, AutoCloseable {
                         : Optional.empty());
     }
 
-    private <T> T awaitUnlessSuspect(String address, CompletableFuture<T> reply, Duration patience)
+    /** A takeover has already waited for the peers that are silent, and its roll call must not begin that again. */
+    private BooleanSupplier missesLastChance(String address) {
+        long endNanos = System.nanoTime() + Pings.INTERVAL.toNanos();
+        return () -> System.nanoTime() - endNanos >= 0 && detector.of(address).isLongSilent();
+    }
+
+    private static <T> T awaitUnless(BooleanSupplier isHopeless, CompletableFuture<T> reply, Duration patience)
             throws ExecutionException, InterruptedException, TimeoutException {
         long endNanos = System.nanoTime() + patience.toNanos();
         while (true) {
@@ -224,7 +232,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
                 return reply.get(
                         Math.min(SUSPECT_CHECKS_APART_NANOS, endNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
             } catch (TimeoutException e) {
-                if (System.nanoTime() - endNanos >= 0 || suspicion(address) >= 1) {
+                if (System.nanoTime() - endNanos >= 0 || isHopeless.getAsBoolean()) {
                     throw e;
                 }
             }
@@ -250,6 +258,29 @@ public final class HttpPeers implements Peers, AutoCloseable {
     @Override
     public double suspicion(String address) {
         return detector.of(address).suspicion();
+    }
+
+    private void heard(String address) {
+        detector.of(address).heard();
+    }
+
+    @Override
+    public boolean hasJustReplied(String address) {
+        return detector.of(address).wasJustHeard();
+    }
+
+    boolean hasJustMissedAny() {
+        return detector.hasJustMissedAny();
+    }
+
+    /** Runs {@code then}, which must not block, if the peer {@link #isAlive}. Does not wait. */
+    void ifAlive(String address, Runnable then) {
+        start();
+        var unused = pings.answer(address).thenAccept(answer -> {
+            if (answer.pulse() != null) {
+                then.run();
+            }
+        });
     }
 
     private Request newRequest(String address, String table, String rest) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.eclipse.jetty.client.CompletableResponseListener;
 import org.eclipse.jetty.client.ContentResponse;
 import org.eclipse.jetty.client.HttpClient;
@@ -27,6 +28,7 @@ final class Pings {
 
     private final HttpClient http;
     private final Duration patience;
+    private final Consumer<String> heard;
     private final Map<String, Ping> recent = new HashMap<>();
     private final Map<String, Long> repliedNanos = new ConcurrentHashMap<>();
     private final Map<String, Long> answeredNanos = new ConcurrentHashMap<>();
@@ -46,7 +48,9 @@ final class Pings {
         }
     }
 
-    Pings(HttpClient http, Duration patience) {
+    /** @param heard is told the address of each peer that replies, whatever it says */
+    Pings(HttpClient http, Duration patience, Consumer<String> heard) {
+        this.heard = heard;
         this.patience = patience;
         this.http = http;
     }
@@ -118,6 +122,7 @@ final class Pings {
         Request request = http.newRequest(address + PeerRoutes.PING)
                 // A pool of its own, so that it neither queues behind calls nor waits for a new connection.
                 .tag(PeerRoutes.PING)
+                .onResponseBegin(response -> heard.accept(address))
                 .timeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
         return new CompletableResponseListener(request, MAX_PULSE_BYTES).send();
     }

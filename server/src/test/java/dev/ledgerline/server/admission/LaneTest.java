@@ -158,6 +158,33 @@ class LaneTest {
     }
 
     @Test
+    void anOverloadedLaneRefusesNobodyEarlyWhileSheddingIsSuspended() {
+        Lane lane = shedding(100);
+        enter(lane, "a x 0", "a x 1");
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);
+        lane.suspendShedding(Duration.ofSeconds(3));
+
+        pass(lane, Duration.ofMillis(1_900));
+        assertThat(refused).isEmpty();
+
+        pass(lane, Duration.ofMillis(1_100));
+        assertThat(refused).containsExactly("a x 1");
+    }
+
+    @Test
+    void requestsThatAreTurnedAwayLeaveNoOverloadBehind() {
+        Lane lane = shedding(100);
+        enter(lane, "a x 0", "a x 1", "a x 2", "a x 3");
+        pass(lane, Duration.ofSeconds(1));
+        enter(lane, "a x 4");
+
+        lane.turnAway(Duration.ofMillis(500), "Try another.");
+
+        assertThat(refused).containsExactly("a x 1", "a x 2", "a x 3");
+        assertThat(lane.isOverloaded()).isFalse();
+    }
+
+    @Test
     void aQueueThatNeverEmptiesIsServedInOrderAgainOnceFewAreLost() {
         Lane lane = shedding(100);
         enter(lane, "a x first", "a x starving");

@@ -9,8 +9,11 @@ import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.RollCall;
 import dev.ledgerline.server.Served;
 import dev.ledgerline.server.admission.Admission;
+import dev.ledgerline.server.admission.Caller;
+import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.HttpListener;
 import dev.ledgerline.server.http.MediaTypes;
@@ -26,10 +29,12 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -169,7 +174,7 @@ class HttpPeersTest {
             CompletableFuture<Void> awake = new CompletableFuture<>();
             // Timeouts run on this one thread.
             http.getScheduler().schedule(awake::join, Duration.ZERO);
-            var unused = new Pings(http, patience).answer(address);
+            var unused = new Pings(http, patience, heard -> {}).answer(address);
             assertThat(asked.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
 
             awake.completeOnTimeout(null, patience.plus(Pings.INTERVAL).toMillis(), TimeUnit.MILLISECONDS)
@@ -224,6 +229,87 @@ class HttpPeersTest {
                 .hasMessageContaining("What?");
     }
 
+    @Test
+    void anyReplyToAPingEndsASuspicion() {
+        String address = serve(HttpPeersTest::refuse, neverAnswered -> {});
+        fallSilent(address);
+
+        Served.await("it is heard", () -> !peers.isAlive(address) && peers.hasJustReplied(address));
+
+        assertThat(peers.suspicion(address)).isZero();
+    }
+
+    @Test
+    void aRollCallDoesNotWaitAgainForAPeerThatHasLongBeenSilent() {
+        String address = serve(neverAnswered -> {}, neverAnswered -> {});
+        fallSilent(address);
+
+        Served.await("a roll call ends early", () -> {
+            long startNanos = System.nanoTime();
+            peers.slotsAfter(address, "silent", new Feed.Question(1, Long.MAX_VALUE, 2), RollCall.PATIENCE);
+            return System.nanoTime() - startNanos < RollCall.PATIENCE.toNanos() * 3 / 4;
+        });
+    }
+
+    @Test
+    void aCoordinatorWithoutItsStoreSendsItsQueueToAPeerThatHasIt() {
+        String address = serve(Exchange::sendNoContent, neverAnswered -> {});
+        Lane lane = Admission.forHeap(128 << 20).commits();
+        Queue<LedgerlineException> refusals = fillAndQueueOne(lane);
+        QueuesInFailover queues = new QueuesInFailover(List.of(lane), peers, () -> false, () -> List.of(address));
+
+        Served.await("the request is refused", () -> {
+            queues.review();
+            return !refusals.isEmpty();
+        });
+
+        assertThat(refusals.remove()).hasMessageContaining("cannot reach its store, but another can");
+    }
+
+    private static Queue<LedgerlineException> fillAndQueueOne(Lane lane) {
+        record Client(String table, String client, String kind, long stalledNanos, Queue<LedgerlineException> refusals)
+                implements Caller {
+            @Override
+            public void cutOff() {}
+
+            @Override
+            public void refuse(LedgerlineException reason) {
+                refusals.add(reason);
+            }
+        }
+        Client client = new Client("t", "", "", 0, new ConcurrentLinkedQueue<>());
+        while (lane.waiting() == 0) {
+            lane.enter(client, place -> {});
+        }
+        return client.refusals();
+    }
+
+    @Test
+    void aWriteThatWaitsTakesAPlaceOnlyAfterThreeSeconds() {
+        CompletableFuture<Duration> waited = new CompletableFuture<>();
+        String address = serve(
+                Exchange::sendNoContent,
+                call -> call.runWithBody(call.admission().peers(), body -> {
+                    long startNanos = System.nanoTime();
+                    Pending<Duration> write = new Pending<>(
+                            new CompletableFuture<>(), () -> Duration.ofNanos(System.nanoTime() - startNanos));
+                    call.steps().await(write, body.length, call.admission().peers(), time -> {
+                        waited.complete(time);
+                        call.sendNoContent();
+                    });
+                }));
+
+        var unused = peers.call(address, "t", MESSAGE);
+
+        assertThat(waited).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(waited.join()).isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+    }
+
+    private void fallSilent(String address) {
+        peers.slotsAfter(address, "silent", new Feed.Question(1, 0, 0), Duration.ofMillis(1));
+        Served.await("it is suspect", () -> peers.suspicion(address) >= 1);
+    }
+
     private static void refuse(Exchange exchange) {
         throw LedgerlineException.busy("Not now.");
     }
@@ -231,6 +317,11 @@ class HttpPeersTest {
     private String serve(Consumer<Exchange> ping, Consumer<Exchange> call) {
         List<Route> routes = List.of(
                 Route.of("ping", "GET " + PeerRoutes.PING, Role.ANYONE, ping),
+                Route.of(
+                        "slots",
+                        "GET " + PeerRoutes.TABLES + "silent" + PeerRoutes.SLOTS + "?term&after&proof",
+                        Role.ANYONE,
+                        neverAnswered -> {}),
                 Route.of("call", "POST " + PeerRoutes.TABLES + "{table}", Role.ANYONE, call));
         peer.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON, () -> Sequencing.NONE));
         return "http://127.0.0.1:" + peer.port();
