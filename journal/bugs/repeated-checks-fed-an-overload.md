@@ -26,5 +26,6 @@ With a hundred tables, each written once a second, commits backed up for 7 s wit
 | after | 1 GiB | the same | the same within 8 s |
 
 The two equal runs differ as much as any others, so the machine's other load may explain the gain. Connections still run out while the whole store hangs. Requests then get `busy`.
+No fix was tried for that. `IoSchedulingTest.aHundredTablesFindConnectionsSoonAfterTheirStoreHasHung` is expected to fail: once the store is back, new calls still wait behind those from the hang.
 
 **Cost** In those conditions a read may wait up to 30 ms, or one round trip, longer.

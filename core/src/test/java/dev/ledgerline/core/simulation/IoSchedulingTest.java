@@ -2,6 +2,7 @@ package dev.ledgerline.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
@@ -146,6 +147,51 @@ class IoSchedulingTest {
     void soDoDozensThatBeginToHangAtOnce() {
         attemptsMillis = List.of(750, 1500, 3000); // Those of S3.
         tablesWhoseStoreHangsLeaveConnectionsToTheOthers(100, 2, 0);
+    }
+
+    /** With the connections of a small process. Each table checks its log eight times a second, as one commit does. */
+    @Test
+    @KnownBug(value = "repeated-checks-fed-an-overload", failsWith = "the wait for a connection")
+    void aHundredTablesFindConnectionsSoonAfterTheirStoreHasHung() {
+        IoScheduler small = new IoScheduler(platform, 48);
+        double backMillis = nowMillis() + 10_000;
+        run(() -> {
+            for (int i = 0; nowMillis() < backMillis + 3000; i++) {
+                String table = "t" + i % 100;
+                for (int call = 0; call < 8; call++) {
+                    platform.start(() -> IoClass.LOG.run(() -> callStoreThatHangsUntil(backMillis, small, table)));
+                }
+                pass(10);
+            }
+            pass(10_000);
+        });
+
+        assertThat(waitsMillis).isNotEmpty();
+        assertThat(percentile(100)).as("the wait for a connection").isLessThan(1000);
+    }
+
+    /** Notes the wait for a connection if the store was back when the call began. Attempts time out as on S3. */
+    private void callStoreThatHangsUntil(double backMillis, IoScheduler calls, String table) {
+        double start = nowMillis();
+        Runnable noteWait = () -> {
+            if (start >= backMillis) {
+                waitsMillis.add(nowMillis() - start);
+            }
+        };
+        try {
+            calls.once(table, 0, () -> {
+                noteWait.run();
+                for (int timeout = 750; nowMillis() < backMillis; timeout *= 2) {
+                    pass(timeout);
+                    if (timeout == 3000 || !IoScheduler.awaitTurnToRetry()) {
+                        throw new StoreException("Timed out.");
+                    }
+                }
+                return pass(25);
+            });
+        } catch (StoreException | NoAnswerException failed) {
+            noteWait.run();
+        }
     }
 
     private void hang(String table) {
