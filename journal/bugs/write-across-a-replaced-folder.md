@@ -1,6 +1,6 @@
 # A write that spanned a restore by hand was confirmed without its files
 
-Fixed for `append`, `optimize` and Spark, in directories and buckets. For other programs, fixed where a copy takes a served directory's place, and otherwise open.
+Fixed for `append`, `optimize` and Spark, in directories and buckets. For other programs, fixed where a whole copy takes the folder's place, and otherwise open.
 
 **How it showed.** `append` had stored 300 files when a backup was put in the place of the table's folder. It reported a new version, all of whose files were absent.
 
@@ -19,15 +19,16 @@ there would mend it, but would confirm a write across a backup that was taken be
 **Other programs.** An independent model tester stored a file, renamed a copy with the same log into place, and had the file's commit confirmed. Now `CopyWatch` keeps the inode and change time
 of the first slot. Once they differ, the sequencer looks for each added file, unless a sample shows that the table has entries alone.
 
-That does not see `rsync --delete`, a bucket, or a copy that is made while no coordinator has the table open. With the same log, the first leaves exactly what deleting the uncommitted file leaves.
+A note beside the milestones keeps the same for later processes, and in a bucket the first slot's date. So a copy that came while the table was closed is seen too (`verification/finds/core/72`), and files are looked for during the next day. In a served bucket, the next audit sees it.
+
+That does not see `rsync --delete` or a bucket's sync. With the same log, either leaves exactly what deleting the uncommitted file leaves.
 And that is the store of a writer who never stored it, whose commit is allowed. So no check can refuse the one and accept the other.
 
-**Cost.** In a directory, one `stat` for each commit. On S3, one round of HEADs before the commit and one after.
+**Cost.** In a directory, one `stat` for each commit. On S3, one round of HEADs before the commit and one after. A takeover has one more HEAD and listing, beside its other requests, and an audit one more HEAD.
 
 **What is left.** A restore between the look and the commit lets the commit land, though it is not confirmed. The workers
 of a merge that was open when the backup was taken are not guarded. `recover` has none of these cases, since it moves the table to a new location.
 
 **Second reading.** An independent model reviewer finds that the argument holds for `rsync --delete` and a bucket's sync, which leave the log untouched. The premise is that a commit may name a file that is not stored.
-It does not hold for a whole copy that is made in a bucket, or while the table is closed: that changes the first slot's date or inode. Left to try: record those outside the folder, and look for added files for a day after they change.
 
-**Test.** `WrittenFolderTest`, `WritesAcrossABackupTest` and Spark's `WriteAcrossABackupTest`. `ReplacedFolderTest` has other programs' cases, the open one as an expected failure.
+**Test.** `WrittenFolderTest`, `WritesAcrossABackupTest` and Spark's `WriteAcrossABackupTest`. `ReplacedFolderTest` and `ReplacedBucketFolderTest` have other programs' cases, the open one as an expected failure.

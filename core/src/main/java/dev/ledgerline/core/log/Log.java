@@ -41,7 +41,7 @@ public final class Log {
         this.silence = new Silence(storage.platform());
         this.terms = new Terms(store);
         this.strays = new Strays(store);
-        this.copyWatch = new CopyWatch(store);
+        this.copyWatch = new CopyWatch(store, binding, storage.platform());
         this.floors = new Floors(store, strays);
         this.notices = new LossNotices(store);
         this.milestones = new Milestones(binding);

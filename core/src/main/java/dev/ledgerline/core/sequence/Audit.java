@@ -31,7 +31,9 @@ final class Audit {
         log.binding().requireInForce();
         check.requireRunning();
         check.heedNotices();
-        log.copyWatch().begin();
+        if (listsSlots) {
+            log.copyWatch().look();
+        }
         if (listsSlots && known.identity() != null && check.requireBase(LogCheck.lastOf(known))) {
             requireNoHoleUpTo(known);
             requireNoHoleAfter(known);

@@ -105,6 +105,26 @@ class ReplacedFolderTest {
 
     @Test
     void aCopyWithTheSameLogTakesNoCommitOfAFileThatItLacks() throws IOException {
+        swapInACopyWithoutOneFile();
+
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
+
+        storeFiles("own");
+        assertThat(commit(serving, "own")).isEqualTo(4);
+    }
+
+    @Test
+    void norDoesOneThatCameWhileTheTableWasClosed() throws IOException {
+        serving.close();
+        swapInACopyWithoutOneFile();
+        serving = open();
+
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
+        storeFiles("own");
+        assertThat(commit(serving, "own")).isEqualTo(4);
+    }
+
+    private void swapInACopyWithoutOneFile() throws IOException {
         storeFiles("kept", "undone-1", "undone-2");
         for (Path path : tree(NAME)) {
             Files.copy(
@@ -113,11 +133,6 @@ class ReplacedFolderTest {
         storeFiles("own");
         Files.move(folder.resolve(NAME), folder.resolve(".aside"));
         Files.move(folder.resolve(".copy"), folder.resolve(NAME));
-
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
-
-        storeFiles("own");
-        assertThat(commit(serving, "own")).isEqualTo(4);
     }
 
     /** That is all which {@code rsync --delete} does to a folder with the same log. */
