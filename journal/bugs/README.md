@@ -121,12 +121,12 @@ None of these has a test. They come on top of the known issues that have no link
 | Log | A deposed sequencer stopped a sound table for 13 s on versioned MinIO. [One cause](listing-missed-the-floor.md) is fixed, but the slot's age may not fit it | Seen once |
 | Log | On versioned MinIO, a listing beside the pruning of milestones may show none, which skips one look for lost slots. The check of a store races only plain PUTs, though MinIO's fences go in parts | Read |
 | Log | With 1,200 clients on 1,200 tables at 256 MiB, on an overloaded machine, over 90% got `busy`. A repeated full checkpoint got no answer in 90 s after store faults | Seen once |
+| Commands | A query's own `x::VARCHAR = '-nan'` may miss rows, through [DuckDB's statistics](negative-nan-broke-the-row-feed.md) | Seen in DuckDB alone |
+| Commits | A keyed commit's `bad_request` or `not_found` is not kept, so a late copy may land once the table has changed | Read |
 | Memory | A huge restore may overflow a heap of 256 MiB. Three restores of 4M in 60M files held | Read |
 | Cache | A coordinator does not read a data file again if its local disk damages a block that has just arrived | Read |
 | Vacuum | A Spark task that is paused for a day can leave files that vacuum never takes. A killed import leaves its links and copies | Read |
 | Commits | `verify` does not report that lasting keys were lost beyond repair | Seen |
-| Commits | An undated conflict is kept for good by its key and counts of actions, so a later commit with that key could get it | Read |
-| Commits | A commit of format 1 or 2 with a private field `keys` gets `bad_request` when it is repeated after the upgrade | Seen |
 | Log | Under a clock that skipped hours, a coordinator stopped unasked, nine idle merges outlived their hour, and a sound table's run was logged as missing | Seen once each |
 | Vacuum | On versioned MinIO, the dead file `U+FFFD/z` was reported as deleted, and stayed. Names that end in `__XLDIR__` stay too | Seen |
 | Backup | A path of 1,009 bytes was backed up to S3, but was too long to recover there. A committed `.ledgerline-tmp-1` fails a backup to S3 | Seen once |

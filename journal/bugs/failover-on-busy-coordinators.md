@@ -144,7 +144,7 @@ These causes were seen in stacks and logs, and remain:
 ## On quiet cores
 
 `verification/check/run local --partitions --minio PATH --seconds 170` ran three times in a row at `1f017462`, with its limits unchanged, on 32 cores that ran nothing else.
-No earlier commit ran so, so the cores and the fixes cannot be told apart.
+No earlier commit of this release ran so, so the cores and the fixes cannot be told apart.
 
 | Seed | Verdict | Longest wait | Peak memory |
 | --- | --- | --- | --- |
