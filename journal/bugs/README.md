@@ -70,6 +70,10 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
 - [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md)
+- [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
+- [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)
+- [A stale mark stopped the making of spares](stale-mark-stopped-spares.md)
+- [A followed compaction empties a column that Delta's schema lacks](followed-compaction-empties-a-column.md)
 - [A merge's commit without a key landed after its `conflict` for a missing result](early-merge-commit-landed-later.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
@@ -87,13 +91,16 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
 - [False statistics or keys hide rows](false-statistics-hide-rows.md)
 - [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
-- [Every thread held its own copy of a large slot](heap-after-a-scattered-removal.md)
 - [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md)
 - [Commits backed up without recovering at 600M files](commits-backed-up-at-600m-files.md)
 - [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
 - [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
+- [A backup beside Delta's vacuum missed the spares](backup-missed-the-spares.md)
+- [A restore brought back a lost imported file](restore-revived-a-lost-imported-file.md)
+- [A later removal lets vacuum take a new file under a dead name](later-removal-condemns-a-new-file.md)
+- [An unreadable spill is called a defect](unreadable-spill-is-called-a-defect.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
 - [Spark committed a map with a key twice](map-with-a-key-twice.md)
@@ -132,11 +139,10 @@ None of these has a test. They come on top of the known issues that have no link
 | Backup | A path of 1,009 bytes was backed up to S3, but was too long to recover there. A committed `.ledgerline-tmp-1` fails a backup to S3 | Seen once |
 | Backup | `--discard` refuses the right id if the catalog's record has none | Read |
 | Security | A chain that ends with two authorities is refused. The line `write TOKEN#note` revokes that token | Seen once; read |
-| Spark | `REPLACE WHERE p = 1` takes rows with `p = 2`. `DELETE` through a view of a cached frame gives Spark's `INTERNAL_ERROR` | Seen |
-| Spark | If an overwrite reads one fresh copy of its target, its other sources may go unguarded | Read |
-| Spark | A `foreachBatch` that fills over 1,000 folders may have overwrites refused. An overwrite that unites a short feed with a moved copy may go unguarded | Read |
+| Spark | `DELETE` through a view of a cached frame gives Spark's `INTERNAL_ERROR` | Seen |
+| Spark | A `foreachBatch` that fills over 1,000 folders may have overwrites refused | Read |
 | Delta | A data file that arrives after its import, or that a commit adds with `root`, gets no spare. A reused path keeps its stale copy if the new file has the same size and an old date | Read |
-| Engines | Trino refused an `int` column that DuckDB wrote as Parquet V2. PyIceberg fails to append a NaN partition value | Seen |
+| Engines | PyIceberg fails to append a NaN partition value | Seen |
 | Commits | Keys that are kept for good grow without bound | Read |
 | Commits | A fresh position got `stale` just after a recovery | Seen once |
 | Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
@@ -180,6 +186,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A blank second line made a new table's only name a title](blank-line-made-a-name-a-title.md)
 - [A busy table's commits waited for memory that three idle ones had](busy-table-waited-for-room-of-idle-ones.md)
 - [A cached table gave a dropped column's values](spark-cache-outlived-changed-columns.md)
+- [A checkpoint changed the order of a version's rows in Spark](spark-order-changed-with-a-checkpoint.md)
 - [A checkpoint that was set back across an upgrade dropped a batch](spark-set-back-across-an-upgrade.md)
 - [A clock that was put right between two starts ended retention early](clock-set-between-two-starts.md)
 - [A command whose merge was abandoned exited as for bad usage](abandoned-merge-was-bad-usage.md)
@@ -187,8 +194,10 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A commit that only took rows away could pass for harmless](remove-passed-as-rearrangement.md)
 - [A commit was acknowledged although the local disk had damaged its run](damaged-spill-was-uploaded.md)
 - [A commit was acknowledged with the bytes of an old local directory](replaced-spill-was-uploaded.md)
+- [A compared subquery computed with a number as a float](exponent-was-computed-as-a-float.md)
 - [A condition could not name a column with a line break](conditions-took-no-name-with-a-line-break.md)
 - [A conditional drop that lost a race got `busy` for good](conditional-drop-was-busy-for-good.md)
+- [A conflict that was kept for good refused other commits with its key](lasting-conflict-refused-another-commit.md)
 - [A coordinator never became ready](coordinator-never-became-ready.md)
 - [A coordinator that had just started answered nothing for seconds](restarted-coordinator-answered-in-turn.md)
 - [A coordinator that was cut off from its peers took the table back](cut-off-coordinator-took-the-table-back.md)
@@ -209,6 +218,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A dropped column's values came back after an export](export-revived-a-dropped-column.md)
 - [A failed `stat` was taken for a lost slot](failed-stat-taken-for-absence.md)
 - [A failed micro-batch made its stream's copy count as new](spark-failed-batch-renewed-its-copy.md)
+- [A few fresh rows let a Spark overwrite from an old copy through](spark-fresh-rows-hid-an-old-copy.md)
 - [A few plans on long partition values ended the coordinator](plans-on-long-partition-values.md)
 - [A float's own spelling missed its row at a tie](float-at-a-tie-missed-its-row.md)
 - [A follower served less than another had, after a slot in flight was lost](follower-went-behind-a-served-slot.md)
@@ -236,6 +246,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A merge's commit landed after it got `conflict`](merge-landed-after-its-conflict.md)
 - [A migrated table that nobody wrote did not notice a lost last commit](migrated-table-had-no-milestone.md)
 - [A moment without room left retention to one wrong clock](failed-probe-left-one-clock.md)
+- [A negative NaN made the row feed print what is not JSON](negative-nan-broke-the-row-feed.md)
 - [A new table took the folder of another's imported files](new-table-took-an-imported-root.md)
 - [A new table's only column was taken for a title](only-column-taken-for-a-title.md)
 - [A number became a float although it also met a wider column](float-spelling-spoiled-a-wider-column.md)
@@ -249,8 +260,10 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A refusal had Iceberg's writers delete committed files](iceberg-refusal-deleted-committed-files.md)
 - [A refused commit landed once its token's role had changed](refusal-depended-on-the-role.md)
 - [A refused import kept Delta's new files for good](refused-import-kept-links.md)
+- [A refused restore or alteration landed once its tag or column existed](refused-restore-landed-later.md)
 - [A rename that took effect answered `busy`](landed-rename-answered-busy.md)
 - [A renamed table's 404 told its new name to a limited token](old-name-told-a-hidden-name.md)
+- [A repeat from before the upgrade was refused for a private field `keys`](private-keys-spoiled-an-old-repeat.md)
 - [A repeat was refused after a change of columns](repeat-after-added-column.md)
 - [A repeated `recover` dropped commits if only one run went by number](recover-by-number-was-no-repeat.md)
 - [A repeated `recover` kept a damaged file of an earlier attempt](recover-kept-a-stale-copy.md)
@@ -313,6 +326,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [delta-rs filtered an export on the wrong column](export-reused-name.md)
 - [delta-rs misapplied an export's deletion vectors](export-vectors-in-delta-rs.md)
 - [Each repeat of a failed backup stored the same files again](failed-backups-copied-everything-again.md)
+- [Every thread held its own copy of a large slot](heap-after-a-scattered-removal.md)
 - [Filters through Iceberg for Java missed NaN and zeros](iceberg-filters-missed-nan-and-zeros.md)
 - [Following Delta's compaction undid a corrected partition value](followed-compaction-undid-a-commit.md)
 - [Iceberg read old snapshots by later names](iceberg-old-snapshots-took-later-names.md)
@@ -378,11 +392,14 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [The guards on literals and on a source's order refused right uses](new-guards-refused-right-uses.md)
 - [The Iceberg catalog acknowledged what it had ignored](iceberg-ignored-parts-of-a-request.md)
 - [The Java client's feed gave up although it made progress](feed-gave-up-despite-progress.md)
+- [The last coordinator refused its clients](survivor-refused-its-clients.md)
 - [The last coordinator waited too long for two frozen ones](last-coordinator-waited-too-long.md)
 - [The loss of old keys stopped every merge](lost-lasting-keys-stopped-merges.md)
 - [The repeat of a landed Iceberg append was told that nothing was written](iceberg-repeat-taken-for-a-rollback.md)
+- [The upgrade steps did not say that an earlier release's `backup` stops working](old-commands-stop-at-the-upgrade.md)
 - [Threads that shared an Iceberg catalog were refused for a lost cookie](iceberg-threads-lost-their-cookie.md)
 - [Tokens crossed the network in the clear by default](tokens-crossed-the-network-in-the-clear.md)
+- [Trino refused an `int` column that DuckDB wrote as Parquet V2](trino-refused-wide-deltas.md)
 - [Turning versioning on during a vacuum let a repeated delete take a live file](versioning-turned-on-amid-a-vacuum.md)
 - [Two copies of a recovery made the new table skip versions](racing-recoveries-skipped-versions.md)
 - [Two readers believed the lengths in a page's header](page-header-lengths-were-believed.md)
