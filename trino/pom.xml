@@ -130,13 +130,6 @@
           <type>test-jar</type>
           <scope>test</scope>
         </dependency>
-        <!-- Writes files as a user's DuckDB does. -->
-        <dependency>
-          <groupId>org.duckdb</groupId>
-          <artifactId>duckdb_jdbc</artifactId>
-          <version>2.0.0.1</version>
-          <scope>test</scope>
-        </dependency>
       </dependencies>
 
       <build>

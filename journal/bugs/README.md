@@ -142,7 +142,7 @@ None of these has a test. They come on top of the known issues that have no link
 | Spark | `DELETE` through a view of a cached frame gives Spark's `INTERNAL_ERROR` | Seen |
 | Spark | A `foreachBatch` that fills over 1,000 folders may have overwrites refused | Read |
 | Delta | A data file that arrives after its import, or that a commit adds with `root`, gets no spare. A reused path keeps its stale copy if the new file has the same size and an old date | Read |
-| Engines | PyIceberg fails to append a NaN partition value | Seen |
+| Engines | Trino refused an `int` column that DuckDB wrote as Parquet V2. PyIceberg fails to append a NaN partition value | Seen |
 | Commits | Keys that are kept for good grow without bound | Read |
 | Commits | A fresh position got `stale` just after a recovery | Seen once |
 | Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
@@ -399,7 +399,6 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [The upgrade steps did not say that an earlier release's `backup` stops working](old-commands-stop-at-the-upgrade.md)
 - [Threads that shared an Iceberg catalog were refused for a lost cookie](iceberg-threads-lost-their-cookie.md)
 - [Tokens crossed the network in the clear by default](tokens-crossed-the-network-in-the-clear.md)
-- [Trino refused an `int` column that DuckDB wrote as Parquet V2](trino-refused-wide-deltas.md)
 - [Turning versioning on during a vacuum let a repeated delete take a live file](versioning-turned-on-amid-a-vacuum.md)
 - [Two copies of a recovery made the new table skip versions](racing-recoveries-skipped-versions.md)
 - [Two readers believed the lengths in a page's header](page-header-lengths-were-believed.md)

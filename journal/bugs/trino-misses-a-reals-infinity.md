@@ -1,6 +1,6 @@
 # Trino misses a REAL's infinity in a list of doubles
 
-Open for a list of infinities alone, and for a filter that lists a zero. Fixed for lists with another finite `REAL`.
+Open, and no connector for Trino 483 can mend it.
 
 **Found by** the model test, `verification/model`.
 
@@ -16,6 +16,8 @@ With a finite value in the list, the connector is offered `x = 1`, exactly as fo
 Widening the column to `double` ends it.
 
 **Second reading.** An independent model reviewer confirms the cause in Trino 483's source, but finds that the argument does not hold. A declined filter need not read the whole table, since `SplitSourceFactory` gives it to `getSplits` again.
-The connector now declines a `REAL`'s domain where the statistics allow an infinity, and `KeptFilter` prunes files in `getSplits`. That costs one more request, and a declined filter skips no row groups. Not tried: for a list of infinities alone, a connector can also give the column a mask (`getColumnMasks`) that changes no value but hides it from `DomainTranslator`. That would clash with an operator's own mask on the column.
+Left to try: decline a `REAL`'s domain where the statistics allow an infinity, and prune in `getSplits`. For a list of infinities alone, a connector can also give the column a mask (`getColumnMasks`) that changes no value but hides it from `DomainTranslator`. That would clash with an operator's own mask on the column.
 
-**Test.** `ZerosAndNaNIT.aListOfInfinitiesAloneFindsThem` is expected to fail. `trinoErrsWithoutAskingTheConnector` shows the plan without a scan.
+**Test.** `ZerosAndNaNIT.aListOfDoublesFindsAnInfinity` is expected to fail. `trinoErrsWithoutAskingTheConnector` shows the plan without a scan.
+
+**Tried and undone.** `96c15941` found infinity in lists with a finite value and no zero. It did not pass the linter, and its test had not been seen to fail. It is worth finishing.

@@ -24,8 +24,10 @@ serves such a query the same pages as `SELECT x`. It has three choices.
 Refusing every file with a zero would end nearly all reads of a `float`. Widening the column to `double` ends it. By its source, Trino 484 no longer compares a list's bits; the connector is promised for 483.
 
 **Second reading.** An independent model reviewer finds that the argument holds for a list above a window or an aggregation, on the premise that -0.0 is served unchanged. It does not hold for the expected failure, whose `CASE` stands in the scan's own filter.
-Trino 483 gives `getSplits` that whole filter as `$engine_expression`, and the columns of a join's dynamic filter. `MissedZero` now fails the scan when it meets a zero that such a list would miss. Joins err only by the list that Trino makes of their keys. The connector cannot see that a session has turned only `enable_dynamic_row_filtering` off, and refuses there too.
+Trino 483 gives `getSplits` that whole filter as `$engine_expression`, and the columns of a join's dynamic filter. Left to try: if those show a list with a zero, or a join, on a `REAL`, fail the scan when it meets a zero that would be missed.
 
-**Test.** `ZerosAndNaNIT`, with the expected failure `aListOutsideAFilterFindsBothZeros`, and `trinoErrsWithoutAskingTheConnector`.
+**Test.** `ZerosAndNaNIT`, with the expected failure `soDoesOneThatTrinoKeepsToItself`, and `trinoErrsWithoutAskingTheConnector`.
 
 **Cost.** Filters on `REAL` columns are tested a row at a time.
+
+**Tried and undone.** `96c15941` failed each join or `CASE` that could miss a zero. It also refused joins that are right under `enable_dynamic_row_filtering = false`.

@@ -48,20 +48,18 @@ final class FileColumns {
     }
 
     private final String location;
-    private final RowGroups groups;
     private final Origin origin;
     private final StoredSchema schema;
     private final MessageColumnIO message;
     private final ChangedColumns changed;
     private final TrinoTypes types;
 
-    FileColumns(OpenFile file, RowGroups groups, ChangedColumns changed, TrinoTypes types) {
+    FileColumns(OpenFile file, ChangedColumns changed, TrinoTypes types) {
         MessageType declared = file.metadata().getFileMetaData().getSchema();
         this.location = file.location();
         this.origin = file.footer().origin();
         this.schema =
                 file.footer().columns().orElseThrow(() -> Failures.refusal(file.location(), "has a malformed schema"));
-        this.groups = groups;
         this.changed = changed;
         this.types = types;
         requireDistinctNames(declared, location);
@@ -120,7 +118,7 @@ final class FileColumns {
             case DataType.Struct struct -> struct(stored, struct.fields(), (DataType.Struct) wanted, name);
             default ->
                 new StoredLeaf(location, name, (PrimitiveColumnIO) stored.column, stored.leaves.getFirst(), origin)
-                        .as(types.of(wanted), groups);
+                        .as(types.of(wanted));
         };
     }
 

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.joda.time.DateTimeZone;
@@ -42,14 +41,8 @@ final class FileReaders {
     private final Map<TableColumn, Domain> tested;
 
     private final TrinoTypes types;
-    private final Supplier<List<MissedZero>> missed;
 
-    FileReaders(
-            TableDefinition table,
-            List<TableColumn> columns,
-            TupleDomain<TableColumn> filter,
-            TrinoTypes types,
-            Supplier<List<MissedZero>> missed) {
+    FileReaders(TableDefinition table, List<TableColumn> columns, TupleDomain<TableColumn> filter, TrinoTypes types) {
         this.table = table;
         this.changed = ChangedColumns.of(table);
         this.columns = columns;
@@ -58,21 +51,20 @@ final class FileReaders {
                 .getDomains()
                 .orElse(Map.of());
         this.types = types;
-        this.missed = missed;
     }
 
     /** The file is closed with the result, or if this fails. */
-    FileRows open(OpenFile file, RowGroups groups, AggregatedMemoryContext memory) {
+    FileRows open(OpenFile file, AggregatedMemoryContext memory) {
         try {
-            return Failures.reading(file.location(), () -> rowsOf(file, groups, memory));
+            return Failures.reading(file.location(), () -> rowsOf(file, memory));
         } catch (RuntimeException e) {
             file.close();
             throw e;
         }
     }
 
-    private FileRows rowsOf(OpenFile file, RowGroups groups, AggregatedMemoryContext memory) throws IOException {
-        FileColumns stored = new FileColumns(file, groups, changed, types);
+    private FileRows rowsOf(OpenFile file, AggregatedMemoryContext memory) throws IOException {
+        FileColumns stored = new FileColumns(file, changed, types);
         List<Column> read = new ArrayList<>();
         List<Function<SourcePage, Block>> outputs = new ArrayList<>();
         Map<ColumnDescriptor, Domain> bounded = new HashMap<>();
@@ -105,9 +97,7 @@ final class FileReaders {
                 Optional.ofNullable(file.metadata().getFileMetaData().getCreatedBy()),
                 read,
                 !deleted.isEmpty(),
-                rowGroups(file, read, bounded).stream()
-                        .filter(group -> groups.firstRows().contains(group.fileRowOffset()))
-                        .toList(),
+                rowGroups(file, read, bounded),
                 file,
                 DateTimeZone.UTC,
                 memory,
@@ -119,14 +109,7 @@ final class FileReaders {
         List<FileRows.Test> tests = tested.entrySet().stream()
                 .map(test -> new FileRows.Test(outputs.get(needed.indexOf(test.getKey())), test.getValue()))
                 .toList();
-        return new FileRows(
-                file,
-                reader,
-                outputs.subList(0, columns.size()),
-                tests,
-                deleted,
-                columns.stream().map(TableColumn::name).toList(),
-                missed);
+        return new FileRows(file, reader, outputs.subList(0, columns.size()), tests, deleted);
     }
 
     private static List<RowGroupInfo> rowGroups(OpenFile file, List<Column> read, Map<ColumnDescriptor, Domain> bounded)

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -23,17 +22,13 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param outputs for each column of the scan, makes its values from a page of the reader's
  * @param deleted if there are any, the reader's last column has each row's position in the file
- * @param names those of the scan's columns
- * @param missed asked for each page, since a join's keys may come late
  */
 record FileRows(
         OpenFile file,
         ParquetReader reader,
         List<Function<SourcePage, Block>> outputs,
         List<Test> tests,
-        RoaringBitmap deleted,
-        List<String> names,
-        Supplier<List<MissedZero>> missed)
+        RoaringBitmap deleted)
         implements AutoCloseable {
     /** Only the rows whose value is in the domain are given. */
     record Test(Function<SourcePage, Block> values, Domain domain) {}
@@ -41,21 +36,6 @@ record FileRows(
     /** Null after the last. */
     @Nullable
     SourcePage nextPage() {
-        SourcePage page = nextLiveRows();
-        return page == null ? null : Failures.translating(() -> requireNoMissedZero(page));
-    }
-
-    private SourcePage requireNoMissedZero(SourcePage page) {
-        for (MissedZero zero : missed.get()) {
-            Block values = page.getBlock(names.indexOf(zero.column()));
-            if (IntStream.range(0, values.getPositionCount()).anyMatch(row -> zero.isAt(values, row))) {
-                throw zero.refusal();
-            }
-        }
-        return page;
-    }
-
-    private @Nullable SourcePage nextLiveRows() {
         SourcePage stored = Failures.reading(file.location(), reader::nextPage);
         if (stored == null) {
             return null;

@@ -51,8 +51,7 @@ final class LedgerlineConnector implements Connector {
     public ConnectorSplitManager getSplitManager() {
         return (transaction, session, table, dynamicColumns, constraint) -> new SplitSource(
                 tables,
-                ((TableScan) table).narrowedTo(KeptFilter.bounds(constraint)),
-                MissedZero.byFilter(constraint),
+                (TableScan) table,
                 context.getNodeManager().getWorkerNodes().size(),
                 background);
     }

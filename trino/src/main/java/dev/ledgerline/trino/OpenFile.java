@@ -14,7 +14,6 @@ import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ParquetMetadata;
 import io.trino.parquet.reader.MetadataReader;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 
 /** A data file with its footer read. It gives Trino's reader no byte that fails the file's checksums. Not thread-safe. */
@@ -35,7 +34,6 @@ final class OpenFile extends AbstractParquetDataSource {
     private final FileBytes bytes;
     private final StoredFooter footer;
     private final ParquetMetadata metadata;
-    private final List<RowGroups> rowGroups;
 
     OpenFile(Store folder, FilePiece piece) throws IOException {
         super(new ParquetDataSourceId(piece.file().path()), piece.file().size(), OPTIONS);
@@ -47,7 +45,6 @@ final class OpenFile extends AbstractParquetDataSource {
                     FileBytes.of(folder, file.path(), file.size()), heldBytes(file), file.modificationTime());
             footer = StoredFooter.of(bytes);
             metadata = MetadataReader.readFooter(this, OPTIONS, Optional.empty(), Optional.empty());
-            rowGroups = RowGroups.among(metadata.getBlocks(piece.start(), piece.length()));
         } catch (IOException | RuntimeException e) {
             folder.distrust(file.path());
             requireCommittedSize(folder, file);
@@ -85,10 +82,6 @@ final class OpenFile extends AbstractParquetDataSource {
         return metadata;
     }
 
-    List<RowGroups> rowGroups() {
-        return rowGroups;
-    }
-
     /** By its row groups, since some writers state another total. */
     long rows() {
         return Failures.reading(location(), () -> metadata.getBlocks().stream()
@@ -101,7 +94,7 @@ final class OpenFile extends AbstractParquetDataSource {
         bytes.ranges().read(position, into, at, length);
     }
 
-    /** Lets go of the store's handle to the file, until it is next read. */
+    /** Lets go of the store's handle to the file. */
     @Override
     public void close() {
         folder.distrust(piece.file().path());

@@ -17,7 +17,6 @@ import io.trino.spi.connector.MemoryContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** On a worker, turns a split into pages. */
@@ -47,18 +46,11 @@ final class PageSources implements ConnectorPageSourceProvider {
                 handles.stream().map(TableColumn.class::cast).toList();
         return Failures.translating(() -> scan.counts().isPresent()
                 ? new FixedPageSource(List.of(new GroupCounts(scan, background).page(columns)))
-                : rows(scan.narrowedTo(joins.getCurrentPredicate()), (RangeSplit) split, columns, joins, memory));
-    }
-
-    private static List<MissedZero> missedZeros(RangeSplit split, DynamicFilter joins) {
-        return joins.getColumnsCovered().stream().anyMatch(column -> ((TableColumn) column).isTestedByScan())
-                ? Stream.concat(split.missed().stream(), MissedZero.byJoins(joins.getCurrentPredicate()).stream())
-                        .toList()
-                : split.missed();
+                : rows(scan.narrowedTo(joins.getCurrentPredicate()), (RangeSplit) split, columns, memory));
     }
 
     private ConnectorPageSource rows(
-            TableScan scan, RangeSplit split, List<TableColumn> columns, DynamicFilter joins, MemoryContext memory) {
+            TableScan scan, RangeSplit split, List<TableColumn> columns, MemoryContext memory) {
         TableDefinition table = scan.definition();
         try (Plan plan = tables.ask(
                 scan, found -> found.plan(PlanRequest.where(split.where()), scan.version(), split.paths()))) {
@@ -68,7 +60,7 @@ final class PageSources implements ConnectorPageSourceProvider {
                     .toList();
             return new SplitPages(
                     new ReadAhead(scan.location(), pieces, background),
-                    new FileReaders(table, columns, scan.filter(), types, () -> missedZeros(split, joins)),
+                    new FileReaders(table, columns, scan.filter(), types),
                     memory);
         }
     }

@@ -4,8 +4,6 @@ import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +14,6 @@ final class SplitPages implements ConnectorPageSource {
     private final MemoryContext memory;
     private final AggregatedMemoryContext readerMemory = AggregatedMemoryContext.newSimpleAggregatedMemoryContext();
     private @Nullable FileRows current;
-    private Iterator<RowGroups> restOfFile = Collections.emptyIterator();
     private long earlierBytes;
     private long earlierNanos;
 
@@ -37,17 +34,12 @@ final class SplitPages implements ConnectorPageSource {
             if (!files.hasNext() || !files.whenReady().isDone()) {
                 return null;
             }
-            OpenFile file = files.next();
-            restOfFile = file.rowGroups().iterator();
-            current = readers.open(file, restOfFile.next(), readerMemory);
+            current = readers.open(files.next(), readerMemory);
         }
         SourcePage page = current.nextPage();
         memory.setBytes(
                 files.heldBytes() + OpenFile.heldBytes(current.file().piece().file()) + readerMemory.getBytes());
-        if (page == null && restOfFile.hasNext()) {
-            current.close();
-            current = readers.open(current.file(), restOfFile.next(), readerMemory);
-        } else if (page == null) {
+        if (page == null) {
             closeFile();
         }
         return page;

@@ -27,15 +27,13 @@ final class SplitSource implements ConnectorSplitSource {
 
     private final ScannedTables tables;
     private final TableScan scan;
-    private final List<MissedZero> missed;
     private final int workers;
     private final Executor background;
     private volatile @Nullable Iterator<RangeSplit> splits;
 
-    SplitSource(ScannedTables tables, TableScan scan, List<MissedZero> missed, int workers, Executor background) {
+    SplitSource(ScannedTables tables, TableScan scan, int workers, Executor background) {
         this.tables = tables;
         this.scan = scan;
-        this.missed = missed;
         this.workers = Math.max(1, workers);
         this.background = background;
     }
@@ -75,7 +73,7 @@ final class SplitSource implements ConnectorSplitSource {
         int filesPerRange = Math.clamp(Math.ceilDiv(plan.files() * shares, wanted), 1, MOST_FILES_PER_SPLIT * shares);
         return tables.ask(scan, table -> table.splits(request, filesPerRange)).splits().stream()
                 .flatMap(paths -> IntStream.range(0, shares)
-                        .mapToObj(share -> new RangeSplit(request.where(), paths, share, shares, missed)));
+                        .mapToObj(share -> new RangeSplit(request.where(), paths, share, shares)));
     }
 
     @Override

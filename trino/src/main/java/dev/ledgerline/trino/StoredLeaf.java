@@ -11,16 +11,10 @@ import io.trino.spi.type.BigintType;
 import io.trino.spi.type.DateType;
 import io.trino.spi.type.IntegerType;
 import io.trino.spi.type.LongTimestamp;
-import io.trino.spi.type.SmallintType;
 import io.trino.spi.type.TimestampType;
-import io.trino.spi.type.TinyintType;
 import io.trino.spi.type.Type;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.io.PrimitiveColumnIO;
-import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type.Repetition;
 
 /**
@@ -30,10 +24,8 @@ import org.apache.parquet.schema.Type.Repetition;
  * @param name the table's name for it
  */
 record StoredLeaf(String location, String name, PrimitiveColumnIO column, StoredScalar scalar, Origin origin) {
-    private static final Set<Type> WHOLE_NUMBERS =
-            Set.of(TinyintType.TINYINT, SmallintType.SMALLINT, IntegerType.INTEGER, BigintType.BIGINT);
 
-    Decoding as(Type type, RowGroups groups) {
+    Decoding as(Type type) {
         if (scalar.form() == StoredScalar.Form.NULLS) {
             return new Decoding(field(IntegerType.INTEGER), type, (read, position, into) -> into.appendNull());
         } else if (scalar.form() == StoredScalar.Form.INT96) {
@@ -52,34 +44,16 @@ record StoredLeaf(String location, String name, PrimitiveColumnIO column, Stored
                             Math.multiplyExact(BigintType.BIGINT.getLong(read, position), unit.toMicros(1)),
                             type,
                             into));
-        } else if (WHOLE_NUMBERS.contains(type)
-                && groups.wideDeltas()
-                        .contains(List.of(column.getColumnDescriptor().getPath()))) {
-            // Other writers' deltas overflow on purpose, so only the low bits count.
-            return new Decoding(
-                    field(BigintType.BIGINT, asInt64(column.getColumnDescriptor())),
-                    type,
-                    (read, position, into) -> type.writeLong(into, (int) BigintType.BIGINT.getLong(read, position)));
         }
         return new Decoding(field(type), type, null);
     }
 
-    private static ColumnDescriptor asInt64(ColumnDescriptor stored) {
-        PrimitiveType type = stored.getPrimitiveType();
-        return new ColumnDescriptor(
-                stored.getPath(),
-                new PrimitiveType(type.getRepetition(), PrimitiveType.PrimitiveTypeName.INT64, type.getName()),
-                stored.getMaxRepetitionLevel(),
-                stored.getMaxDefinitionLevel());
-    }
-
     private PrimitiveField field(Type type) {
-        return field(type, column.getColumnDescriptor());
-    }
-
-    private PrimitiveField field(Type type, ColumnDescriptor descriptor) {
         return new PrimitiveField(
-                type, !column.getType().isRepetition(Repetition.OPTIONAL), descriptor, column.getId());
+                type,
+                !column.getType().isRepetition(Repetition.OPTIONAL),
+                column.getColumnDescriptor(),
+                column.getId());
     }
 
     private long exactMicros(Block read, int position) {

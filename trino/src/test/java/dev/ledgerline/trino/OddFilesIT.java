@@ -6,13 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,46 +65,6 @@ record OddFilesIT(Cluster cluster) {
         String sql = "SELECT sum(x) FROM " + cluster.tableOf(codec, "x long") + " WHERE x IN (5, 995)";
         assertThat(cluster.rows(sql)).containsExactly("[1000]");
         assertThat(cluster.statsOf(sql).getPhysicalInputPositions()).isEqualTo(200);
-    }
-
-    /** The row groups have wide deltas, a dictionary, narrow deltas, and just one wide delta. */
-    @ParameterizedTest
-    @CsvSource({
-        "INTEGER, integer, 2147483647",
-        "INTEGER, long, 2147483647",
-        "SMALLINT, short, 32767",
-        "TINYINT, byte, 127"
-    })
-    void deltasThatAreWiderThanTheirColumnAreRead(String stored, String type, long most) throws Exception {
-        String table = "deltas_" + type;
-        Path file = cluster.folder.resolve(table + ".parquet");
-        List<String> written = new ArrayList<>();
-        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
-                Statement sql = duckDb.createStatement()) {
-            sql.execute("""
-                    CREATE TABLE t AS SELECT id, (CASE
-                        WHEN id >= 6144 THEN $M * (id % 2 * 2 - 1)
-                        WHEN id % 100 = 0 THEN NULL
-                        WHEN id < 2048 THEN (hash(id) % (2 * $M + 2))::BIGINT - $M - 1
-                        WHEN id < 4096 THEN id % 2
-                        ELSE id % $M END)::$T x, [x] xs
-                    FROM range(6146) r(id)""".replace("$M", most + "::BIGINT").replace("$T", stored));
-            sql.execute("COPY t TO '" + file + "' (PARQUET_VERSION V2, ROW_GROUP_SIZE 2048)");
-            try (ResultSet rows = sql.executeQuery("FROM t")) {
-                while (rows.next()) {
-                    written.add("[%d, %s, [%2$s]]".formatted(rows.getLong(1), rows.getObject(2)));
-                }
-            }
-        }
-        Cluster.commit(
-                cluster.create(table, "id long, x %s, xs {'type':'array','elementType':'%1$s'}".formatted(type)),
-                file,
-                "deltas.parquet",
-                Map.of());
-
-        assertThat(cluster.rows("TABLE " + table + " ORDER BY id")).isEqualTo(written);
-        assertThat(cluster.rows("SELECT max(id) FROM " + table + " WHERE x = " + most))
-                .containsExactly("[6145]");
     }
 
     @Test

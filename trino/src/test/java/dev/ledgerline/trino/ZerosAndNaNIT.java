@@ -1,10 +1,8 @@
 package dev.ledgerline.trino;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.KnownBug;
-import io.trino.Session;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -12,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** To a filter the two zeros are equal, and NaN equals nothing. */
 @ExtendWith(Cluster.Shared.class)
@@ -26,11 +23,6 @@ record ZerosAndNaNIT(Cluster cluster) {
                 {"id":3,"x":"NaN"}
                 {"id":4,"x":1.5}
                 {"id":5,"x":null}""");
-        cluster.create("endless", "id long, x float");
-        List<String> values = List.of("\"Infinity\"", "\"-Infinity\"", "1", "2");
-        for (String x : values) {
-            cluster.append("endless", "{\"id\":%d,\"x\":%s}".formatted(values.indexOf(x) + 1, x));
-        }
     }
 
     @ParameterizedTest
@@ -67,70 +59,25 @@ record ZerosAndNaNIT(Cluster cluster) {
                 .containsExactlyInAnyOrder("[3]", "[4]");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "x IN (SELECT x FROM zeros WHERE id IN (2, 4))",
-                "x IN (SELECT x FROM zeros WHERE id IN (1, 4))",
-                "CASE WHEN x IN (0, 7) THEN id END > 0",
-                "CASE WHEN x IN (REAL '-0.0', 7) THEN id END > 0"
-            })
-    void aZeroThatTrinoWouldMissFailsTheQuery(String filter) {
-        assertThatThrownBy(() -> idsWhere(filter)).hasMessageContaining("would not match with the other zero");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            x IN (SELECT x FROM zeros WHERE id = 2)                     | 1, 2
-            CASE WHEN x IN (REAL '0.0', REAL '-0.0', 7) THEN id END > 0 | 1, 2
-            CASE WHEN x IN (0, 2, 4, 6, 8, 10, 12, 14) THEN id END > 0  | 1, 2
-            CASE WHEN x IN (0, 1.5) THEN id END > 0 AND x > 1           | 4
-            """)
-    void oneThatItFindsOrNeverMeetsDoesNot(String filter, String ids) {
-        assertThat(idsWhere(filter)).containsExactly(ids);
-    }
-
-    @Test
-    void aJoinWithoutDynamicFilteringEquatesTheZeros() {
-        Session session = Session.builder(cluster.trino.getDefaultSession())
-                .setSystemProperty("enable_dynamic_filtering", "false")
-                .build();
-        assertThat(cluster.trino
-                        .execute(session, "SELECT count(*) FROM zeros JOIN zeros b USING (x)")
-                        .getOnlyValue())
-                .isEqualTo(5L);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            x IN (REAL 'Infinity', REAL '1')                         | [[1, 3]]    | 4
-            x IN (infinity(), 1e0)                                   | [[1, 3]]    | 4
-            x IN (-infinity(), 1e0, 2e0) AND id > 1 AND id <= 3      | [[2, 3]]    | 2
-            x IN (-infinity(), 1e0, 2e0) AND id >= 2 AND id < 3      | [[2]]       | 1
-            x IN (infinity(), 2e0) AND (id IN (1, 4) OR id IS NULL)  | [[1, 4]]    | 2
-            x NOT IN (infinity(), 1e0)                               | [[2, 4]]    | 4
-            x = 1 AND id > 2                                         | [[3]]       | 1
-            """)
-    void aListOfDoublesFindsAnInfinity(String filter, String ids, long mostRowsRead) {
-        String sql = "SELECT array_agg(id ORDER BY id) FROM endless WHERE " + filter;
-        assertThat(cluster.rows(sql)).containsExactly(ids);
-        assertThat(cluster.statsOf(sql).getPhysicalInputPositions()).isLessThanOrEqualTo(mostRowsRead);
-    }
-
     @Test
     @KnownBug(value = "trino-tells-the-zeros-of-a-real-apart", failsWith = "the rows that match 0.0")
-    void aListOutsideAFilterFindsBothZeros() {
-        assertThat(cluster.rows("SELECT count_if(x IN (0, 7)) FROM zeros"))
+    void soDoesOneThatTrinoKeepsToItself() {
+        assertThat(idsWhere("x IN (SELECT x FROM zeros WHERE id = 2) AND CASE WHEN x IN (0, 7) THEN id END > 0"))
                 .as("the rows that match 0.0")
-                .containsExactly("[2]");
+                .containsExactly("1, 2");
     }
 
     @Test
     @KnownBug(value = "trino-misses-a-reals-infinity", failsWith = "the rows with a double's infinity")
-    void aListOfInfinitiesAloneFindsThem() {
-        assertThat(cluster.rows("SELECT count(*) FROM endless WHERE x IN (infinity(), -infinity())"))
+    void aListOfDoublesFindsAnInfinity() throws IOException {
+        cluster.create("endless", "x float");
+        cluster.append("endless", "{\"x\":\"Infinity\"}");
+        String count = "SELECT count(*) FROM endless WHERE x IN ";
+
+        assertThat(cluster.rows(count + "(REAL 'Infinity', REAL '1')")).containsExactly("[1]");
+        assertThat(cluster.rows(count + "(infinity(), 1e0)"))
                 .as("the rows with a double's infinity")
-                .containsExactly("[2]");
+                .containsExactly("[1]");
     }
 
     /** Why no connector can mend those two. */
