@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -146,6 +147,26 @@ class StoreDatesTest {
         cluster.clock.advance(WriteNotes.PATIENCE.plusMinutes(1));
         assertThat(vacuum()).isZero();
         assertThat(cluster.hasDataFile("file-1")).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "later-removal-condemns-a-new-file", failsWith = "whether the new file is left")
+    void alsoIfAnotherPathWasRemovedAfterItWasStored() {
+        node.commit(Edit.add("other", 1));
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.advance(Duration.ofMinutes(1));
+        storeAgain("file-1");
+        cluster.clock.advance(Duration.ofMinutes(1));
+        node.commit(Edit.remove("other"));
+        node.table().checkpoint(false);
+        cluster.clock.advance(LONGER);
+
+        vacuum();
+
+        assertThat(cluster.hasDataFile("other")).isFalse();
+        assertThat(cluster.hasDataFile("file-1"))
+                .as("whether the new file is left")
+                .isTrue();
     }
 
     @Test
