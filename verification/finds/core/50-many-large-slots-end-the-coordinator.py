@@ -33,8 +33,14 @@ def test(cluster: Cluster) -> str | None:
     def ask(i: int) -> Reply:
         version = APPS + 2 + 2 * (i // 4 % RESTORES)
         if i % 4 == 0:
-            return node.call("POST", "t/commits", [add(f"w{i}")], key=f"w{i}", readVersion=version - 1, where="x IN (NULL)")
-        reads = [f"commits/{version}", f"history?before={version + 1}&limit=1", f"changes?from={version - 1}&to={version}"]
+            return node.call(
+                "POST", "t/commits", [add(f"w{i}")], key=f"w{i}", readVersion=version - 1, where="x IN (NULL)"
+            )
+        reads = [
+            f"commits/{version}",
+            f"history?before={version + 1}&limit=1",
+            f"changes?from={version - 1}&to={version}",
+        ]
         return node.call("GET", "t/" + reads[i % 4 - 1])
 
     for first in range(0, 200, 100):
