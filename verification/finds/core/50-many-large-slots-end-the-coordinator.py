@@ -1,6 +1,7 @@
 """Requests that read many different slots of megabytes at once overflow the heap.
 
-Each restore's slot holds the epochs of 10,000 apps with names of 250 characters. The control alters in place of restoring.
+Each restore's slot holds the epochs of 10,000 apps with names of 250 characters.
+The control alters in place of restoring.
 """
 
 from collections import Counter
