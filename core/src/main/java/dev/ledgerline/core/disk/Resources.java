@@ -78,15 +78,16 @@ public record Resources(
     private static Resources of(Platform platform, Cores cores, long heapBytes, LocalDisk disk, IoScheduler io) {
         long counted = heapBytes * COUNTED_PERCENT / 100 - Math.min(FIXED_BYTES, heapBytes / 16);
         long budget = Math.min(counted * 5 / 9, BUFFERS_FIRST_BYTES + counted * 2 / 5);
-        Allowance replays = new Allowance("reads of older versions", counted / 8, platform);
+        Cache cache = new Cache(counted - budget, platform);
         return new Resources(
                 platform,
                 new SteadyClock(platform),
                 cores,
                 new MemoryBudget(budget, platform),
-                new Cache(counted - budget, platform),
-                replays,
-                new Allowance("slots read ahead", counted / 10, platform),
+                cache,
+                new Allowance("reads of older versions", counted / 8, platform, cache.newLoan()::resize),
+                new Allowance("slots read ahead", counted / 10, platform, cache.newLoan()::resize),
+                // These two take the most that they may need, and borrow from the cache what they do need.
                 new Allowance("reading large commits", counted / 6, platform),
                 new Allowance("restores", counted / 6, platform),
                 disk,

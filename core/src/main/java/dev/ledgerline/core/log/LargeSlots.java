@@ -5,25 +5,28 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Cache;
+import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.SharedLoads;
 import dev.ledgerline.core.runtime.IoClass;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the slots of megabytes in memory few, however many threads want them and whether or not the cache has room. Thread-safe. */
 final class LargeSlots {
-    private static final int LARGE_BYTES = 128 << 10;
+    static final int LARGE_BYTES = 128 << 10;
 
     /** The stored bytes, and what they usually decode to. */
     private static final int HELD_BYTES_PER_BYTE = 4;
 
     /** At worst, for the epochs of apps with short names. */
     private static final int DECODED_BYTES_PER_BYTE = 10;
+
+    /** A slot's size, and the slot itself if the request for that brought it. */
+    record Look(long storedBytes, @Nullable Slot slot) {}
 
     private record Content(SlotName name, int checksum) {}
 
@@ -48,27 +51,34 @@ final class LargeSlots {
 
     /** One reader's memory for the slot that it has in hand, until it takes the next. For one thread at a time. */
     final class Room implements AutoCloseable {
+        private final Loan loan = cache.newLoan();
         private Allowance.@Nullable Share share;
 
         /**
-         * Runs {@code fetch}, which tells how many bytes it got, or takes the slot from another thread's. It first asks
-         * for the size, unless there is room for any. Absence is never shared, since that read began earlier.
+         * Runs {@code fetch}, which tells how many bytes it got, or takes the slot from another thread's. Unless there is
+         * room for any slot, it begins with {@code look}. Absence is never shared, since that read began earlier.
          */
-        Optional<Slot> read(SlotName name, LongSupplier storedBytes, Function<LongConsumer, Optional<Slot>> fetch) {
+        Optional<Slot> read(SlotName name, Supplier<Look> look, Function<LongConsumer, Optional<Slot>> fetch) {
             close();
             Allowance.Share ample = allowance.tryTake(mostForOne());
             if (ample != null) {
                 share = ample;
-                return fetch.apply(bytes -> ample.keep(heldFor(bytes)));
+                return fetch.apply(bytes -> {
+                    ample.keep(heldFor(bytes));
+                    loan.resize(heldFor(bytes));
+                });
             }
-            Supplier<Optional<Slot>> counted = () -> fetch.apply(bytes -> {});
+            Supplier<Optional<Slot>> counted = () -> fetch.apply(bytes -> loan.resize(heldFor(bytes)));
             // A takeover reads one slot at a time, and must not queue behind requests.
-            long size = IoClass.current() == IoClass.LOG ? 0 : storedBytes.getAsLong();
-            if (size < LARGE_BYTES) {
+            if (IoClass.current() == IoClass.LOG) {
                 return counted.get();
             }
+            Look found = look.get();
+            if (found.storedBytes < LARGE_BYTES) {
+                return Optional.ofNullable(found.slot).or(counted);
+            }
             return loads.get(name, () -> {
-                        awaitFor(size);
+                        awaitFor(found.storedBytes);
                         return counted.get();
                     })
                     .or(counted);
@@ -79,10 +89,12 @@ final class LargeSlots {
             if (storedBytes >= LARGE_BYTES && IoClass.current() != IoClass.LOG) {
                 share = allowance.take(heldFor(storedBytes));
             }
+            loan.resize(heldFor(storedBytes));
         }
 
         @Override
         public void close() {
+            loan.close();
             if (share != null) {
                 share.close();
                 share = null;

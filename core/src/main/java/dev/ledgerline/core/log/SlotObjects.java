@@ -9,6 +9,7 @@ import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class SlotObjects {
     private final LargeSlots large;
 
     private record CacheKey(SlotObjects log, SlotName name) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record Measured(long size, byte @Nullable [] bytes) {}
 
     SlotObjects(Storage storage, Terms terms, Strays strays, Silence silence) {
         this.store = storage.store();
@@ -57,11 +61,36 @@ final class SlotObjects {
         if (cached != null) {
             return cached;
         }
-        return room.read(
-                        name,
-                        () -> silence.watch(() -> store.size(name.objectName())),
-                        got -> Optional.ofNullable(fetch(name, keep, got)))
+        return room.read(name, () -> look(name, keep), got -> Optional.ofNullable(fetch(name, keep, got)))
                 .orElse(null);
+    }
+
+    private LargeSlots.Look look(SlotName name, boolean keep) {
+        Measured found;
+        try {
+            found = silence.watch(() -> measure(name, LargeSlots.LARGE_BYTES - 1));
+        } catch (CorruptException absentOrEmpty) {
+            // A whole read tells which.
+            silence.end();
+            return new LargeSlots.Look(0, null);
+        }
+        byte[] bytes = found.bytes();
+        return new LargeSlots.Look(found.size(), bytes == null ? null : keep ? open(name, bytes) : decode(name, bytes));
+    }
+
+    /** The request that asks a remote store for a slot's size also brings one of up to {@code smallBytes}. */
+    Measured measure(SlotName name, int smallBytes) {
+        if (!store.isRemote()) {
+            return new Measured(store.size(name.objectName()), null);
+        }
+        AtomicReference<byte @Nullable []> small = new AtomicReference<>();
+        long size = store.stream(name.objectName(), new Span(0, smallBytes), (offset, piece, length, whole) -> {
+            if (whole <= smallBytes) {
+                byte[] bytes = small.updateAndGet(begun -> begun == null ? new byte[(int) whole] : begun);
+                System.arraycopy(piece, 0, bytes, (int) offset, length);
+            }
+        });
+        return new Measured(size, small.get());
     }
 
     LargeSlots.Room newRoom() {

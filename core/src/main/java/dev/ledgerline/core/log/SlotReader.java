@@ -3,7 +3,6 @@ package dev.ledgerline.core.log;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Span;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -151,11 +150,12 @@ public final class SlotReader implements AutoCloseable {
     private void fetch(long number) {
         SlotName slot = terms.nameOf(number);
         String name = slot.objectName();
-        AtomicReference<byte @Nullable []> small = new AtomicReference<>();
         Allowance.Share memory = null;
         try {
             Long known = sizes.get(number);
-            long size = known != null ? known : measure(name, small);
+            SlotObjects.Measured found =
+                    known != null ? new SlotObjects.Measured(known, null) : objects.measure(slot, SMALL_SLOT_BYTES);
+            long size = found.size();
             if (size > UNCOUNTED_SLOT_BYTES) {
                 sizes.put(number, size);
                 memory = storage.resources().slotsAhead().tryTake(size);
@@ -163,7 +163,8 @@ public final class SlotReader implements AutoCloseable {
             if (size < 0 || (size > UNCOUNTED_SLOT_BYTES && memory == null)) {
                 return;
             }
-            byte[] bytes = small.get() != null ? small.get() : storage.store().read(name);
+            byte[] bytes =
+                    found.bytes() != null ? found.bytes() : storage.store().read(name);
             if (bytes != null) {
                 fetched.put(number, new Fetched(slot, bytes, memory == null ? () -> {} : memory::close));
                 memory = null;
@@ -175,18 +176,5 @@ public final class SlotReader implements AutoCloseable {
                 memory.close();
             }
         }
-    }
-
-    /** The request that asks a remote store for a slot's size also brings a small one. */
-    private long measure(String name, AtomicReference<byte @Nullable []> small) {
-        if (!storage.store().isRemote()) {
-            return storage.store().size(name);
-        }
-        return storage.store().stream(name, new Span(0, SMALL_SLOT_BYTES), (offset, piece, length, size) -> {
-            if (size <= SMALL_SLOT_BYTES) {
-                byte[] bytes = small.updateAndGet(begun -> begun == null ? new byte[(int) size] : begun);
-                System.arraycopy(piece, 0, bytes, (int) offset, length);
-            }
-        });
     }
 }

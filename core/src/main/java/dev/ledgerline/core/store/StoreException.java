@@ -45,10 +45,16 @@ public final class StoreException extends LedgerlineException {
                     ErrorCode.FORBIDDEN,
                     "Give this process's user the right to do so, on a writable mount.");
         }
+        String remedy = isOutOfDescriptors(cause)
+                ? "This process has too many files and connections open. Raise its limit (ulimit -n)"
+                : "Check that the store is reachable, writable and has free space";
         return new StoreException(
-                "Could not %s %s (%s). Check that the store is reachable, writable and has free space, then try again."
-                        .formatted(action, location, cause),
-                cause);
+                "Could not %s %s (%s). %s, then try again.".formatted(action, location, cause, remedy), cause);
+    }
+
+    private static boolean isOutOfDescriptors(@Nullable Throwable failure) {
+        return failure != null
+                && (failure.toString().contains("Too many open files") || isOutOfDescriptors(failure.getCause()));
     }
 
     /** For a refusal that this process would meet again, until someone follows the {@code remedy}. */

@@ -2,6 +2,7 @@ package dev.ledgerline.core.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.memory.Allowance;
 import org.junit.jupiter.api.Test;
 
 class ResourcesTest {
@@ -15,6 +16,17 @@ class ResourcesTest {
     void aHeapThatCanAffordItGetsAThreadForEachProcessor() {
         assertThat(Resources.threadsFor(16L << 20, 2)).isEqualTo(2);
         assertThat(Resources.threadsFor(512L << 20, 32)).isEqualTo(32);
+    }
+
+    @Test
+    void theCacheDoesWithoutWhatReadersOfTheLogHold() {
+        try (Resources resources = Resources.temporary(400L << 20, 1 << 20)) {
+            try (Allowance.Share unusedReplay = resources.replays().take(3 << 20);
+                    Allowance.Share unusedSlots = resources.slotsAhead().take(2 << 20)) {
+                assertThat(resources.cache().lentBytes()).isEqualTo(5 << 20);
+            }
+            assertThat(resources.cache().lentBytes()).isZero();
+        }
     }
 
     @Test

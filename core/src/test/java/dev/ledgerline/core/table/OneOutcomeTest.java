@@ -32,6 +32,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -479,10 +480,15 @@ class OneOutcomeTest {
         Allowance memory = table.storage().resources().largeSlots();
         table.storage().resources().cache().clear();
         AtomicLong counted = new AtomicLong();
+        AtomicLong lent = new AtomicLong(-table.storage().resources().cache().lentBytes());
 
-        table.log().readFrom(number, number, slot -> counted.addAndGet(memory.usedBytes()) > 0);
+        table.log().readFrom(number, number, slot -> {
+            lent.addAndGet(table.storage().resources().cache().lentBytes());
+            return counted.addAndGet(memory.usedBytes()) > 0;
+        });
 
         assertThat(counted).hasValueGreaterThan(500_000);
+        assertThat(lent).hasValue(counted.get());
         assertThat(memory.usedBytes()).isZero();
     }
 
@@ -499,6 +505,22 @@ class OneOutcomeTest {
         }
 
         assertThat(table.log().require(number).number()).isEqualTo(number);
+    }
+
+    @Test
+    void aSmallSlotComesWithItsSizeWhileOthersHaveTheMemory() {
+        long number = States.newestOf(sequencer.table()).slot();
+        TableLog table = sequencer.table().log();
+        table.storage().resources().cache().clear();
+        sequencer.store.moveFarAway();
+        List<StoreStep> steps = sequencer.store.recordSteps();
+
+        try (Allowance.Share unused = table.storage().resources().largeSlots().take(Long.MAX_VALUE)) {
+            assertThat(table.log().require(number).number()).isEqualTo(number);
+        }
+
+        // This store serves one streamed range as a size and a read.
+        assertThat(steps).extracting(StoreStep::kind).containsExactly(Kind.READ, Kind.ANSWER, Kind.READ_RANGE);
     }
 
     @Test
