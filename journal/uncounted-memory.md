@@ -91,3 +91,12 @@ Each of these came from changing one size in the loads above, after those had pa
   files in one run, that would outgrow a small heap. No such table was built.
 - A waiter takes about 7 KB, and is bounded by number and not by bytes.
 - Slots that are read ahead during a replay. Twelve tables with 99 commits of 200 KB each, restarted together, left 41 MiB live on S3.
+
+## Readers of the log
+
+A review found three allowances that took nothing from the cache: replays, slots read ahead, and large slots. Together they
+could add 39% to the counted heap, where only 25% of the heap is uncounted. No overflow was seen. All three now borrow from the cache.
+
+A reader of an uncached slot reserves half of its allowance until it knows the size. Lending that much would evict a
+twelfth of the counted heap for a slot of 2 KB, so only the slot's real size is borrowed. A third reader finds no such half,
+and used to send a HEAD before its GET. It now asks for the first 128 KiB, which brings a small slot whole: one request in place of two.
