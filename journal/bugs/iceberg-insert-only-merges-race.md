@@ -27,4 +27,6 @@ Ledgerline's own connector checks such merges.
 **Second reading.** An independent model reviewer finds that the argument holds. In Iceberg 1.12, `SparkWrite.BatchAppend` commits with no validation, and its summary has neither a merge's figures nor the version that was read.
 The premise is the manual's promise that Iceberg's appends never conflict with each other.
 
-**Test.** `SparkAppendTest.twoMergesThatOnlyInsertLeaveAKeyOnce`, expected to fail.
+**Narrowed.** A table could have both `isolation=serializable` and `iceberg.appends=true`, although the first is said to bind every write after a read. That pair is now refused, and so are Iceberg's appends to a stored table that has it.
+
+**Test.** `TablePropertiesTest` has the refusal. `SparkAppendTest.twoMergesThatOnlyInsertLeaveAKeyOnce`, expected to fail.

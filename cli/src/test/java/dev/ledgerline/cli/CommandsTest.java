@@ -192,6 +192,23 @@ class CommandsTest {
     }
 
     @Test
+    void aPropertyThatLooksLikeASettingIsRefused() throws IOException {
+        String other = table + "_settings";
+        assertThat(product.run("create", other, "--schema", "id long", "--property", "delta.appendOnly=true")
+                        .status())
+                .isEqualTo(2);
+        product.output("create", other, "--schema", "id long", "--property", "isolation=serializable");
+
+        for (String property : List.of("retention=P30D", "upkeeep=auto", "iceberg.appends=true")) {
+            assertThat(product.run("alter", other, "--property", property).status())
+                    .isEqualTo(2);
+        }
+        assertThat(product.output("describe", other, "--json"))
+                .contains("\"properties\":{\"isolation\":\"serializable\"}");
+        product.output("drop", other);
+    }
+
+    @Test
     void indexAndKeyColumnsAreSetByCreateAndReplacedByAlter() throws IOException {
         String other = table + "_indexed";
         product.output(

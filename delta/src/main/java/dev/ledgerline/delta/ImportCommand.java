@@ -86,8 +86,9 @@ public final class ImportCommand implements Callable<Integer> {
                             + " Once Delta's writers have stopped, stop its OPTIMIZE and VACUUM too. If they have run, run this import again.");
         }
         if (!result.unenforcedRules().isEmpty()) {
-            System.err.println("Ledgerline does not apply these rules to new rows, so your writers must: "
-                    + String.join(", ", result.unenforcedRules()) + ".");
+            System.err.println("Ledgerline does not apply these rules and settings of the Delta table: "
+                    + String.join(", ", result.unenforcedRules())
+                    + ". Your writers must keep the rules, and 'ledgerline alter' changes Ledgerline's own settings.");
         }
         return 0;
     }

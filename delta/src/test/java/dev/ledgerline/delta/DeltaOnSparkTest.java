@@ -238,11 +238,13 @@ class DeltaOnSparkTest {
                 source,
                 "CREATE TABLE $T (code VARCHAR(5), n INT DEFAULT 7) USING delta TBLPROPERTIES"
                         + " ('delta.appendOnly' = 'true', 'delta.feature.allowColumnDefaults' = 'supported')",
+                "ALTER TABLE $T SET TBLPROPERTIES ('delta.logRetentionDuration' = 'interval 90 days')",
                 "ALTER TABLE $T ADD CONSTRAINT positive CHECK (n > 0)");
 
         assertThatThrownBy(() -> workspace.importFrom(padded)).hasMessageContainingAll("'code'", "char(5)", "RTRIM");
         assertThat(String.join(", ", workspace.importFrom(source).unenforcedRules()))
-                .contains("length limit of 'code'", "default of 'n'", "constraint 'positive'", "appendOnly");
+                .contains("length limit of 'code'", "default of 'n'", "constraint 'positive'", "appendOnly")
+                .contains("the setting delta.logRetentionDuration");
     }
 
     @Test

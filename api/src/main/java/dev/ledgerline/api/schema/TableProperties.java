@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A table's named texts. Ledgerline gives a meaning to those named here, and keeps any others as they are. */
+/** A table's named texts. Ledgerline gives a meaning to those named here, and keeps others as notes. */
 public final class TableProperties {
     /** {@code serializable}, or {@code default}: the least isolation of every write that changes rows after a read. */
     public static final String ISOLATION = "isolation";
@@ -21,12 +21,50 @@ public final class TableProperties {
     /** {@code true} lets writers mark rows as deleted. Once set it stays, as {@code false}, since files may still have vectors. */
     public static final String DELETION_VECTORS = "deletionVectors";
 
+    /** All that have a meaning. A new one must be listed here. */
+    static final List<String> SETTINGS = List.of(
+            ISOLATION,
+            ICEBERG_APPENDS,
+            DELETION_VECTORS,
+            UpkeepSettings.UPKEEP,
+            UpkeepSettings.CLUSTER_BY,
+            UpkeepSettings.TARGET_FILE_SIZE);
+
     public static final int MAX_COUNT = 100;
     public static final int MAX_VALUE_LENGTH = 1024;
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
 
     private TableProperties() {}
+
+    /**
+     * Refuses changes that would not do what they seem to. A stored table may hold the outcome of such a one, and must
+     * still open and take other changes.
+     *
+     * @param changes those to set, and with a null value those to remove
+     */
+    public static void requireEffective(Map<String, String> present, Map<String, ? extends @Nullable String> changes) {
+        changes.forEach((name, value) -> {
+            if (value != null) {
+                check(name, value);
+            }
+            if (NAME.matcher(name).matches() && (value != null || !present.containsKey(name))) {
+                SettingNames.requireSettingOrNote(name);
+            }
+        });
+        Map<String, String> next = changed(present, changes);
+        if ((changes.containsKey(ISOLATION) || changes.containsKey(ICEBERG_APPENDS))
+                && isSerializable(next)
+                && Boolean.parseBoolean(next.get(ICEBERG_APPENDS))) {
+            throw LedgerlineException.badRequest("A table cannot have both isolation=serializable and"
+                    + " iceberg.appends=true, since Iceberg's appends do not tell what their writers have read."
+                    + " Unset one of them.");
+        }
+    }
+
+    public static boolean isSerializable(Map<String, String> properties) {
+        return MergeRequest.SERIALIZABLE.equals(properties.get(ISOLATION));
+    }
 
     /** An immutable copy in the order of the names, so that equal properties have the same JSON. */
     static Map<String, String> checked(Map<String, String> properties) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.commit;
 
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -497,6 +498,7 @@ public final class Committer {
             }
             // These may name a new column.
             if (!how.properties().isEmpty()) {
+                TableProperties.requireEffective(next.properties(), how.properties());
                 next = next.withProperties(how.properties());
             }
             if (!how.addColumns().isEmpty() || changes != null) {

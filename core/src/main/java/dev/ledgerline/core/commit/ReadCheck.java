@@ -238,7 +238,7 @@ public final class ReadCheck {
     }
 
     private static boolean isSerializable(TableState state) {
-        return MergeRequest.SERIALIZABLE.equals(state.definition().properties().get(TableProperties.ISOLATION));
+        return TableProperties.isSerializable(state.definition().properties());
     }
 
     private LedgerlineException outdated(String reason, TableState state) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -127,6 +128,7 @@ public final class Ledger implements AutoCloseable {
     /** A repeat with the same key and definition gives the table that the first made, even if that has been dropped. */
     public Table create(String name, TableDefinition definition, @Nullable String key) {
         definition.requireSeparateStorage();
+        TableProperties.requireEffective(Map.of(), definition.properties());
         Platform platform = resources.platform();
         String request = "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8);
         String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";

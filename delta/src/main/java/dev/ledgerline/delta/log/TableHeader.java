@@ -36,6 +36,11 @@ public final class TableHeader {
             "variantType",
             "variantShredding");
     private static final String CONSTRAINT = "delta.constraints.";
+
+    /** The settings that an import follows, refuses or names as rules, and those that only describe the log. */
+    private static final Pattern HEEDED = Pattern.compile("delta\\.(deletedFileRetentionDuration|appendOnly"
+            + "|min(Reader|Writer)Version|(columnMapping|constraints|feature|rowTracking)\\..*)");
+
     private static final Pattern INTERVAL = Pattern.compile("(\\d{1,9})\\s*(week|day|hour|minute|second)");
 
     private JsonNode protocol = MissingNode.getInstance();
@@ -87,13 +92,17 @@ public final class TableHeader {
                 .withRoot(root);
     }
 
-    /** What Delta's writers enforce or fill in, and Ledgerline's do not, in words. No stored row depends on it. */
+    /** What Delta's writers enforce, fill in or are set to do, and Ledgerline's are not, in words. No stored row depends on it. */
     public List<String> rulesForWriters(TableDefinition table) {
         List<String> rules = new ArrayList<>();
         Fields.all(table.schema()).forEach(column -> rules.addAll(ColumnRules.forWriters(column)));
         for (var setting : metadata.path("configuration").properties()) {
             if (setting.getKey().startsWith(CONSTRAINT)) {
                 rules.add("the constraint '" + setting.getKey().substring(CONSTRAINT.length()) + "'");
+            } else if (setting.getKey().startsWith("delta.")
+                    && !HEEDED.matcher(setting.getKey()).matches()
+                    && !setting.getValue().asText().equalsIgnoreCase("false")) {
+                rules.add("the setting " + setting.getKey());
             }
         }
         if (setting("delta.appendOnly", "").equals("true")) {

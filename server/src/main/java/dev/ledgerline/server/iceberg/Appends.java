@@ -53,6 +53,11 @@ record Appends(Resources resources, WaitingThreads readers) {
                     ErrorCode.FORBIDDEN,
                     "To Iceberg's writers this table is read-only. Allow their appends with 'ledgerline alter %s --property %s=true'."
                             .formatted(table.name(), TableProperties.ICEBERG_APPENDS));
+        } else if (TableProperties.isSerializable(info.properties())) {
+            throw new LedgerlineException(
+                    ErrorCode.FORBIDDEN,
+                    "The table has isolation=serializable, and Iceberg's appends do not tell what their writers have read."
+                            + " Unset that property, or write with Ledgerline's own clients.");
         }
         request.requirements().requireSameNumbers(info, isPyIceberg);
         try (ChangeBuilder builder = table.newChange(ActionSchema.of(info.definition()))) {
