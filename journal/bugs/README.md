@@ -101,7 +101,6 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A restore brought back a lost imported file](restore-revived-a-lost-imported-file.md)
 - [A later removal of another path makes vacuum delete a new file under a dead name](later-removal-condemns-a-new-file.md)
 - [An unreadable spill is called a defect](unreadable-spill-is-called-a-defect.md)
-- [Python calls a sound file corrupt after a cut reply](python-calls-a-sound-file-corrupt.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
 - [Spark committed a map with a key twice](map-with-a-key-twice.md)
@@ -132,7 +131,7 @@ None of these has a test. They come on top of the known issues that have no link
 | Commands | A query's own `x::VARCHAR = '-nan'` may miss rows, through [DuckDB's statistics](negative-nan-broke-the-row-feed.md) | Seen in DuckDB alone |
 | Commits | A keyed commit's `bad_request` or `not_found` is not kept, so a late copy may land once the table has changed | Read |
 | Spark | Above 10,000 files, a checkpoint may move the bounds of splits, so that the halves of a `randomSplit` overlap. An overwrite from a moved copy that is joined to a fresh read goes unguarded | Read; seen |
-| Python | A cut reply to an upload may pass for success. `changed_rows` may refuse a file whose spare it reads | Read |
+| Python | `changed_rows` may refuse a file whose spare it reads | Read |
 | Merges | A task's result got "The body is cut off". A merge that had just been opened got `not_found` under kills and clock skips | Seen once each |
 | Keys | Filling keys may drop those of columns that are not yet key columns | Read |
 | Memory | A huge restore may overflow a heap of 256 MiB. Three restores of 4M in 60M files held | Read |

@@ -1,5 +1,6 @@
 """Real coordinators and MinIO on loopback, and a proxy that damages replies. LEDGERLINE names the launcher."""
 
+import contextlib
 import http.client
 import http.server
 import json
@@ -142,7 +143,37 @@ class Cluster(unittest.TestCase):
 
             do_POST = do_GET
 
-        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        return self._serve(Handler)
+
+    def cut_s3_replies(self, is_cut: Callable[[str, str], bool]) -> None:
+        """From now on, this process's requests whose method and path are chosen get only a status line."""
+        upstream = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self) -> None:
+                self.close_connection = True
+                content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if is_cut(self.command, self.path):
+                    self.wfile.write(b"HTTP/1.1 200 OK\r\n")
+                    return
+                with contextlib.closing(http.client.HTTPConnection(upstream)) as connection:
+                    connection.request(self.command, self.path, content or None, dict(self.headers))
+                    reply = connection.getresponse()
+                    self.send_response_only(reply.status)
+                    for name, value in [*reply.getheaders(), ("Connection", "close")]:
+                        if name != "Transfer-Encoding":
+                            self.send_header(name, value)
+                    self.end_headers()
+                    self.wfile.write(reply.read())
+
+            do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
+
+        self.enterContext(mock.patch.dict("os.environ", AWS_ENDPOINT_URL=self._serve(Handler)))
+
+    def _serve(self, handler: type[http.server.BaseHTTPRequestHandler]) -> str:
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
         return f"http://127.0.0.1:{server.server_port}"

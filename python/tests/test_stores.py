@@ -1,6 +1,7 @@
 """What Python writes, Java reads, and the other way round. Each commit lands once. On a directory and on S3."""
 
 import json
+import random
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -10,6 +11,7 @@ import rig
 from samples import EVERY_TYPE, SCALARS, shown
 
 import ledgerline
+from ledgerline._folder import open_folder
 
 IDS = pa.schema([("id", pa.int64())])
 
@@ -78,3 +80,28 @@ class S3Test(DirectoryTest):
             with mock.patch.dict("os.environ", {name: value}):
                 self.assertRaisesRegex(ledgerline.BadRequestError, name, table.append, pa.table({"id": [2]}))
                 self.assertEqual(table.scan().to_table()["id"].to_pylist(), [1])
+
+    def test_a_large_upload_whose_end_is_cut_is_repeated_or_fails_the_append(self) -> None:
+        # So many files that the writer looks for only a sample of them.
+        notes = [random.randbytes(12_000_000 if day == 1 else 1) for day in range(200)]
+        rows = pa.table({"day": range(200), "note": notes})
+        table = self.new_table(rows.schema, "day")
+        cuts = [True] * 4
+        self.cut_s3_replies(lambda method, path: method == "POST" and "uploadId=" in path and bool(cuts) and cuts.pop())
+
+        self.assertRaisesRegex(ledgerline.BusyError, "did not keep the upload", table.append, rows)
+        self.assertEqual((table.append(rows), cuts), (1, []))
+        self.assertTrue(table.scan("day = 1").to_table()["note"].to_pylist() == [notes[1]])
+
+    def test_a_cut_reply_is_no_damage_but_an_empty_file_is(self) -> None:
+        table = self.new_table(IDS)
+        table.append(pa.table({"id": [7]}))
+        due: list[str] = []
+        self.cut_s3_replies(lambda method, path: due[-1:] == [method] and bool(due.pop()))
+
+        for method in ("HEAD", "GET"):
+            due[:] = [method] * 4
+            self.assertRaisesRegex(ledgerline.BusyError, "cut off", table.scan().to_table)
+            self.assertEqual((table.scan().to_table()["id"].to_pylist(), due), ([7], []))
+        open_folder(self.http("GET", table.name)["location"]).create(table.scan().files[0].path, b"")
+        self.assertRaisesRegex(ledgerline.CorruptError, "has 0 bytes", table.scan().to_table)

@@ -13,6 +13,10 @@ from pyarrow import fs
 
 from .errors import BadRequestError, BusyError, ForbiddenError, LedgerlineError, NotFoundError
 
+_ATTEMPTS = 3
+_IN_PARTS_FROM_BYTES = 5 << 20
+"""S3's least size of a part. pyarrow sends anything smaller in one request, whose status is its outcome."""
+
 
 class Folder(Protocol):
     """Raises OSError. `store_errors` gives that a code."""
@@ -84,6 +88,8 @@ class _Directory:
 
 
 class _S3Folder:
+    """pyarrow takes a reply that breaks off after its status line for a whole one, with no headers and no body."""
+
     def __init__(self, prefix: str) -> None:
         endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
         region = os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION")
@@ -91,8 +97,12 @@ class _S3Folder:
         self._prefix = prefix
 
     def read(self, path: str) -> pa.Buffer:
-        with self._s3.open_input_file(f"{self._prefix}/{path}") as file:
-            return file.read_buffer()
+        for _ in range(_ATTEMPTS):
+            with self._s3.open_input_file(f"{self._prefix}/{path}") as file:
+                content = file.read_buffer()
+                if content.size == file.size() and (content.size > 0 or file.metadata().get("ETag")):
+                    return content
+        raise OSError(f"S3's replies for {path} were cut off.")
 
     def create(self, path: str, content: bytes) -> None:
         for variable in ("LEDGERLINE_S3_SSE", "LEDGERLINE_S3_SSE_KMS_KEY_ID"):
@@ -101,8 +111,14 @@ class _S3Folder:
                     f"{variable} is set, but pyarrow cannot ask S3 for encryption. Make it the bucket's default"
                     " and unset the variable here, or write with 'ledgerline append'."
                 )
-        with self._s3.open_output_stream(f"{self._prefix}/{path}", compression=None) as file:
-            file.write(content)
+        name = f"{self._prefix}/{path}"
+        for _ in range(_ATTEMPTS):
+            with self._s3.open_output_stream(name, compression=None) as file:
+                file.write(content)
+            # S3 sends the status that ends an upload in parts before it knows the outcome.
+            if len(content) < _IN_PARTS_FROM_BYTES or self._s3.get_file_info(name).size == len(content):
+                return
+        raise OSError(f"S3 did not keep the upload of {path}.")
 
     def exists(self, path: str) -> bool:
         return bool(self._s3.get_file_info(f"{self._prefix}/{path}").is_file)
