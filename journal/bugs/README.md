@@ -82,14 +82,12 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A copy of a table that an old command is just creating is served](copy-of-a-new-old-table.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
-- [Delta's readers tell the zeros apart, and Spark's filters miss ten days of 1582](delta-readers-own-filters.md)
 - [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
 - [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
 - [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
-- [False statistics or keys hide rows](false-statistics-hide-rows.md)
 - [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
 - [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md)
 - [Commits backed up without recovering at 600M files](commits-backed-up-at-600m-files.md)
@@ -116,6 +114,11 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md)
 - [PyIceberg took a null list of structs for an empty one](pyiceberg-null-lists.md)
 - [Delta's readers missed rows of a widened decimal, or failed on it](export-narrower-types.md)
+
+## Limits that have no fix
+
+- [Delta's readers tell the zeros apart, and Spark's filters miss ten days of 1582](delta-readers-own-filters.md)
+- [False statistics or keys hide rows](false-statistics-hide-rows.md)
 
 ## Leads
 

@@ -1,6 +1,6 @@
 # Delta's readers tell the zeros apart, and Spark's filters miss ten days of 1582
 
-Open, and no export can mend it.
+A limit: these are the readers' own answers, and no export can mend them.
 
 **Found by** the model test, `verification/model`.
 
@@ -24,4 +24,7 @@ Without a filter, both give every value exactly.
 **Second reading.** An independent model reviewer finds that the argument holds, on the manual's promise that an export copies no data. The readers' faults were taken from the table above, not from their source.
 Point 3 covers only the zeros. An export could tell the files with those ten days, but refusing them would also stop the reads without such a filter, which are right.
 
-**Test.** `MisleadingFilesTest.sparkFindsADayOfOctober1582` is expected to fail. The model test holds delta-rs to its own order of the zeros, and does not put these filters to Delta on Spark.
+**Third reading.** Another independent model reviewer measured that delta-rs counts one row for `x = 0.0` over both zeros in a table that it wrote itself, and found no fix either. A wider type would change the column.
+So the export prints Spark's two settings, for the tables whose types need them.
+
+**Test.** `FilterAdviceTest`. `MisleadingFilesTest.sparkFindsADayOfOctober1582` is expected to fail. The model test holds delta-rs to its own order of the zeros, and does not put these filters to Delta on Spark.

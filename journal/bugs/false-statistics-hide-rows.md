@@ -1,6 +1,6 @@
 # False statistics or keys hide rows
 
-Open. Listed as J16.
+A limit: the input is false, and no plan can tell. Listed as J16.
 
 **Found by** the author.
 
@@ -13,5 +13,8 @@ Ledgerline's own writers, `--register` and rewrites work them out from the file.
 
 **Second reading.** An independent model reviewer finds that the argument holds. The premise is the API's contract: statistics and keys are believed, and a plan holds exactly the files that they cannot rule out.
 So the plan that the test wants would break the contract. Nor can a commit always be checked, since its file need not be stored yet.
+
+**Third reading.** Another independent model reviewer found no fix either. A check at the commit sees only the footer, which can be false too.
+Ignoring statistics until a worker has read the rows would be right. But it breaks the promise that a plan holds exactly the files which they leave, and ends pruning where no worker runs.
 
 **Test.** `DamagedFilesTest.aFalseMaximumHidesNoRow`, which is expected to fail.

@@ -50,6 +50,7 @@ public final class ExportCommand implements Callable<Integer> {
         System.out.printf(
                 "Exported version %d of %s to %s: %,d files.%n", result.version(), table, target, result.files());
         result.notices().forEach(System.err::println);
+        result.filterAdvice().forEach(System.err::println);
         return 0;
     }
 }

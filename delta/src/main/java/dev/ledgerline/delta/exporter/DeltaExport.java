@@ -52,8 +52,9 @@ public final class DeltaExport {
      * What was exported.
      *
      * @param notices for the user: which readers the log is closed to, and why
+     * @param filterAdvice for the user too: how readers must be set so that their own filters miss no row
      */
-    public record Result(long version, long files, List<String> notices) {}
+    public record Result(long version, long files, List<String> notices, List<String> filterAdvice) {}
 
     /** Rows of one run, dead ones included. */
     private record Slice(MaskedRun run, int from, int to) {}
@@ -110,7 +111,7 @@ public final class DeltaExport {
             last.put("parts", parts);
         }
         publish(LogListing.FOLDER + "_last_checkpoint", List.of(last));
-        return new Result(view.version(), files, check.caveats().notices());
+        return new Result(view.version(), files, check.caveats().notices(), FilterAdvice.of(view.definition()));
     }
 
     private ReaderCheck checkFiles() {
