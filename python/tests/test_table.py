@@ -335,6 +335,18 @@ class TableTest(rig.Cluster):
         with self.assertRaisesRegex(AssertionError, "not the file that was committed"):
             self.command("query", f"FROM {table.name}")
 
+    def test_a_registered_file_is_tested_by_its_entrys_checksum(self) -> None:
+        table = self.new_table(pa.schema([("id", pa.int64())]))
+        table.append(pa.table({"id": [1]}))
+        file = self.location(table) / "own.parquet"
+        pq.write_table(pa.table({"id": [2]}), file)
+        self.command("append", table.name, "--register", str(file))
+        self.assertEqual(sorted(table.scan().to_table()["id"].to_pylist()), [1, 2])
+
+        pq.write_table(pa.table({"id": [3]}), file)
+
+        self.assertRaisesRegex(ledgerline.CorruptError, "its crc32c is", table.scan().to_table)
+
     def test_a_file_with_a_column_under_a_former_name_is_refused(self) -> None:
         table = self.new_table(pa.schema([("box", pa.struct([("w", pa.int64())])), ("kg", pa.int64())]))
         self.http("PATCH", table.name, {"changeColumns": {"rename": {"kg": "net"}}})

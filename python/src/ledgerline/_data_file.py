@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 
 from ._checksums import REMEDY, require_sound
 from ._conform import from_stored
+from ._crc32c import crc32c
 from ._folder import open_folder, store_errors
 from ._identity import require_identity
 from ._schema import Column, arrow_schema
@@ -64,6 +65,10 @@ def _fetch(file: DataFile, folder: str, name: str) -> pa.Buffer:
             raise CorruptError(f"{name} is missing. If this version is old, vacuum may have it. {REMEDY}") from None
     if content.size != file.size:
         raise CorruptError(f"{name} has {content.size} bytes, and was committed with {file.size}. {REMEDY}")
+    if file.crc32c is not None and (found := crc32c(memoryview(content).cast("B"))) != file.crc32c:
+        raise CorruptError(
+            f"{name} is damaged: its crc32c is {found}, but it was committed with {file.crc32c}. {REMEDY}"
+        )
     require_sound(memoryview(content).cast("B"), name)
     require_identity(memoryview(content).cast("B"), name, file.modification_time)
     return content

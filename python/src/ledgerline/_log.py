@@ -12,7 +12,8 @@ from ._transport import Request, is_json
 from .records import Change, Commit, DataFile
 
 _ARROW = {"Accept": "application/vnd.ledgerline.plan+arrow"}
-_KNOWS_VECTORS = {"Ledgerline-Features": "deletion-vectors"}
+_KNOWS_CHECKSUMS = {"Ledgerline-Features": "checksums"}
+_KNOWS_VECTORS = {"Ledgerline-Features": "deletion-vectors,checksums"}
 _END_OF_ARROW = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 _VERSIONS_PER_REPLY = 100
 
@@ -27,7 +28,7 @@ def plan(
 ) -> list[DataFile]:
     fields = {"version": version, "where": where, "statsColumns": stats_columns and list(stats_columns)}
     body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
-    headers = _ARROW | (_KNOWS_VECTORS if knows_vectors else {})
+    headers = _ARROW | (_KNOWS_VECTORS if knows_vectors else _KNOWS_CHECKSUMS)
     return _planned(routes, Request("POST", "/files", body, headers, is_whole=_is_whole_plan))
 
 
@@ -47,14 +48,16 @@ def _planned(routes: TableRoutes, request: Request) -> list[DataFile]:
 
 def _files_in(batch: pa.RecordBatch) -> Iterator[DataFile]:
     templates = [json.loads(text) for text in batch["template"].dictionary.to_pylist()]
-    texts = (batch[n] if n in batch.schema.names else pa.nulls(len(batch)) for n in ("stats", "deletionVector"))
-    columns = (batch["template"].indices, batch["rest"], batch["size"], batch["timeOffset"], *texts)
-    for index, rest, size, offset, stats, vector in zip(*(column.to_pylist() for column in columns), strict=True):
+    names = ("stats", "deletionVector", "crc32c")
+    optional = (batch[name] if name in batch.schema.names else pa.nulls(len(batch)) for name in names)
+    columns = (batch["template"].indices, batch["rest"], batch["size"], batch["timeOffset"], *optional)
+    for index, rest, size, offset, stats, vector, crc in zip(*(each.to_pylist() for each in columns), strict=True):
         template = templates[index]
         path = _path(template["path"], rest)
         deleted = json.loads(vector)["pathOrInlineDv"] if vector else None
         millis = template.get("modificationTime", 0) + offset
-        yield DataFile(path, size, dict(template["partitionValues"]), template.get("root"), stats, deleted, millis)
+        partition, checksum = dict(template["partitionValues"]), None if crc == -1 else crc
+        yield DataFile(path, size, partition, template.get("root"), stats, deleted, millis, checksum)
 
 
 def _path(pieces: list[str | int | None], rest: bytes) -> str:
@@ -112,7 +115,9 @@ def _data_file(entry: dict[str, Any]) -> DataFile:
     partition = dict(entry.get("partitionValues") or {})
     deleted = entry.get("deletionVector", {}).get("pathOrInlineDv")
     millis = entry.get("modificationTime", 0)
-    return DataFile(entry["path"], entry["size"], partition, entry.get("root"), None, deleted, millis)
+    return DataFile(
+        entry["path"], entry["size"], partition, entry.get("root"), None, deleted, millis, entry.get("crc32c")
+    )
 
 
 def _commit(entry: dict[str, Any]) -> Commit:

@@ -18,6 +18,8 @@ class DataFile:
     """The rows that a reader must skip, as the Z85 text of Delta Lake's inline vectors."""
     modification_time: int = field(default=0, compare=False)
     """Milliseconds since 1970, or 0 if unknown."""
+    crc32c: int | None = field(default=None, compare=False)
+    """Of the whole file, if its entry states one."""
 
 
 @dataclass(frozen=True)

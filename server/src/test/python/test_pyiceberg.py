@@ -110,6 +110,25 @@ class ChangedColumnsTest(unittest.TestCase):
     def change(self, **changes: object) -> None:
         call("PATCH", self.table.name, {"changeColumns": changes})
 
+    def test_an_append_gets_a_checksum_that_arrow_plans_give_only_if_asked(self) -> None:
+        def plan(**headers: str) -> bytes:
+            request = urllib.request.Request(f"{COORDINATOR}/v1/tables/{self.table.name}/files", headers=headers)
+            with urllib.request.urlopen(request) as reply:
+                return bytes(reply.read())
+
+        add = json.loads(plan().splitlines()[0])["add"]
+        state = 0xFFFFFFFF
+        for byte in (self.table.folder / add["path"]).read_bytes():
+            state ^= byte
+            for _ in range(8):
+                state = (state >> 1) ^ (0x82F63B78 if state & 1 else 0)
+        self.assertEqual(add["crc32c"], state ^ 0xFFFFFFFF)
+
+        arrow = {"Accept": "application/vnd.apache.arrow.stream"}
+        self.assertNotIn("crc32c", pa.ipc.open_stream(plan(**arrow)).schema.names)
+        asked = pa.ipc.open_stream(plan(**arrow, **{"Ledgerline-Features": "checksums"})).read_all()
+        self.assertEqual(asked["crc32c"].to_pylist(), [add["crc32c"]])
+
     def test_a_filter_on_a_name_that_meant_another_column_in_the_snapshot_is_refused(self) -> None:
         self.table.add(self.rows)
         self.change(rename={"a": "b", "b": "a"}, drop=["note"])

@@ -42,5 +42,8 @@ public record Summary(
             String root,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            DeletionVector deletionVector) {}
+            DeletionVector deletionVector,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long crc32c) {}
 }

@@ -43,13 +43,11 @@ final class Copying implements AutoCloseable {
                 + " copied now (" + Sizes.describe(report.copiedBytes()) + ")";
     }
 
-    private static ContentCheck.Ranges checked(String name, long size, ContentCheck.Ranges bytes) {
-        CheckedFile file = new CheckedFile(new FileBytes(name, size, bytes::read));
-        return (position, into, at, length) -> {
-            for (int done = 0; done < length; ) {
-                done += file.read(position + done, into, at + done, length - done);
-            }
-        };
+    private static ContentCheck.Ranges checked(
+            String name, long size, long modificationTime, ContentCheck.Ranges bytes) {
+        return new CheckedFile(new FileBytes(name, size, bytes::read))
+                .ofEntry(modificationTime)
+                .ranges()::read;
     }
 
     private LongConsumer begin(String work, long total, String unit) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -57,6 +58,9 @@ final class ActionLines implements ActionSink, AutoCloseable {
             // As a string, the caller's text cannot break out of its line.
             optional("stats", file.stats());
             optional("root", file.root());
+            if (file.crc32c() != null) {
+                json.writeNumberField(EntryChecksum.FIELD, file.crc32c());
+            }
             if (file.deletionVector() != null) {
                 json.writeFieldName("deletionVector");
                 UNFLUSHED.writeValue(json, file.deletionVector());

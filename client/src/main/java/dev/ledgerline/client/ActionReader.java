@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.client.transport.Refusal;
@@ -84,6 +85,7 @@ final class ActionReader {
         boolean dataChange = true;
         String root = null;
         DeletionVector vector = null;
+        Long checksum = null;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             JsonToken token = json.nextToken();
             switch (name) {
@@ -96,11 +98,13 @@ final class ActionReader {
                 case "dataChange" -> dataChange = token != JsonToken.VALUE_FALSE;
                 case "root" -> root = json.getValueAsString();
                 case "deletionVector" -> vector = Json.mapper().readValue(rawValue(), DeletionVector.class);
+                case EntryChecksum.FIELD -> checksum = token == JsonToken.VALUE_NULL ? null : json.getLongValue();
                 default -> json.skipChildren();
             }
         }
         this.kind = kind;
-        file = new DataFile(path, size, modificationTime, partitionValues, stats, dataChange, root, Map.of(), vector);
+        file = new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, Map.of(), vector, checksum);
     }
 
     private Map<String, @Nullable String> partitionValues() throws IOException {

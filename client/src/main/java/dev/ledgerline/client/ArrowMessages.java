@@ -67,12 +67,12 @@ final class ArrowMessages {
     }
 
     /** Of a schema. */
-    String lastColumn() {
+    boolean hasColumn(String wanted) {
         int list = follow(field(batch, SCHEMA_FIELDS));
-        int name = follow(field(follow(list + Integer.BYTES * metadata.getInt(list)), FIELD_NAME));
-        return StandardCharsets.UTF_8
-                .decode(metadata.slice(name + Integer.BYTES, metadata.getInt(name)))
-                .toString();
+        ByteBuffer letters = StandardCharsets.UTF_8.encode(wanted);
+        return IntStream.rangeClosed(1, metadata.getInt(list))
+                .map(column -> follow(field(follow(list + Integer.BYTES * column), FIELD_NAME)))
+                .anyMatch(name -> letters.equals(metadata.slice(name + Integer.BYTES, metadata.getInt(name))));
     }
 
     int rows() {

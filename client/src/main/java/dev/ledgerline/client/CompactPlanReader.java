@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +29,7 @@ final class CompactPlanReader {
     private static final int TIME_OFFSETS = 8;
     private static final int FIRST_TEXT = 9;
     private static final int BUFFERS_PER_TEXT = 3;
+    private static final int BUFFERS_PER_NUMBER = 2;
 
     private final ArrowMessages messages;
     private int[] buffers = {};
@@ -36,6 +38,7 @@ final class CompactPlanReader {
     private int rows;
     private int row;
     private boolean hasVectors;
+    private boolean hasChecksums;
 
     /** Each piece of a path is its {@code texts[i]} and then {@code digits[i]} digits, or the whole rest if that is -1. */
     private static final class Template {
@@ -82,7 +85,8 @@ final class CompactPlanReader {
     private boolean nextBatch() throws IOException {
         for (int type = messages.next(); type != ArrowMessages.END; type = messages.next()) {
             if (type == ArrowMessages.SCHEMA) {
-                hasVectors = messages.lastColumn().equals("deletionVector");
+                hasVectors = messages.hasColumn("deletionVector");
+                hasChecksums = messages.hasColumn(EntryChecksum.FIELD);
             } else if (type == ArrowMessages.DICTIONARY) {
                 readTemplates(messages.body());
             } else if (type == ArrowMessages.BATCH && messages.rows() > 0) {
@@ -107,7 +111,9 @@ final class CompactPlanReader {
     private DataFile read(ByteBuffer body, int index) throws IOException {
         Template template = templates[body.getShort(buffers[TEMPLATE_IDS] + index * Short.BYTES)];
         int offset = buffers[REST_OFFSETS] + index * Integer.BYTES;
-        int statsEnd = buffers.length - (hasVectors ? BUFFERS_PER_TEXT : 0);
+        long checksum =
+                hasChecksums ? body.getLong(buffers[buffers.length - 1] + index * Long.BYTES) : EntryChecksum.NONE;
+        int statsEnd = buffers.length - (hasChecksums ? BUFFERS_PER_NUMBER : 0) - (hasVectors ? BUFFERS_PER_TEXT : 0);
         String vector = hasVectors ? text(body, statsEnd, index) : null;
         return new DataFile(
                 path(
@@ -123,7 +129,8 @@ final class CompactPlanReader {
                 true,
                 template.root,
                 Map.of(),
-                vector == null ? null : Json.mapper().readValue(vector, DeletionVector.class));
+                vector == null ? null : Json.mapper().readValue(vector, DeletionVector.class),
+                checksum == EntryChecksum.NONE ? null : checksum);
     }
 
     private String path(Template template, byte[] bytes, int rest, int restLength) {

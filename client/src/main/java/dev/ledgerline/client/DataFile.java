@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param root the read-only folder that holds an imported file
  * @param keys by key column. Plans do not list them, so an entry that is added again lacks them until workers have read them
  * @param deletionVector the rows that a reader must skip. Statistics and keys cover those too
+ * @param crc32c of the whole file, unsigned. Readers refuse a file that has another
  */
 public record DataFile(
         String path,
@@ -31,9 +32,24 @@ public record DataFile(
         boolean dataChange,
         @Nullable String root,
         Map<String, Keys> keys,
-        @Nullable DeletionVector deletionVector) {
+        @Nullable DeletionVector deletionVector,
+        @Nullable Long crc32c) {
 
-    /** A file without a deletion vector. */
+    /** A file without a checksum. */
+    public DataFile(
+            String path,
+            long size,
+            long modificationTime,
+            Map<String, @Nullable String> partitionValues,
+            @Nullable String stats,
+            boolean dataChange,
+            @Nullable String root,
+            Map<String, Keys> keys,
+            @Nullable DeletionVector deletionVector) {
+        this(path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, null);
+    }
+
+    /** A file without a deletion vector either. */
     public DataFile(
             String path,
             long size,
@@ -80,32 +96,37 @@ public record DataFile(
 
     public DataFile withModificationTime(long modificationTime) {
         return new DataFile(
-                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, crc32c);
     }
 
     public DataFile withPartitionValues(Map<String, @Nullable String> partitionValues) {
         return new DataFile(
-                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, crc32c);
     }
 
     public DataFile withStats(@Nullable String stats) {
         return new DataFile(
-                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, crc32c);
     }
 
     public DataFile withDataChange(boolean dataChange) {
         return new DataFile(
-                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, crc32c);
     }
 
     public DataFile withKeys(Map<String, Keys> keys) {
         return new DataFile(
-                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, crc32c);
     }
 
     public DataFile withDeletionVector(@Nullable DeletionVector deletionVector) {
         return new DataFile(
-                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector);
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, crc32c);
+    }
+
+    public DataFile withCrc32c(@Nullable Long crc32c) {
+        return new DataFile(
+                path, size, modificationTime, partitionValues, stats, dataChange, root, keys, deletionVector, crc32c);
     }
 
     public long deletedRows() {

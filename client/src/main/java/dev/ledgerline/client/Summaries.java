@@ -76,7 +76,8 @@ public final class Summaries {
                         true,
                         file.root(),
                         Map.of(),
-                        file.deletionVector()))
+                        file.deletionVector(),
+                        file.crc32c()))
                 .toList();
     }
 }

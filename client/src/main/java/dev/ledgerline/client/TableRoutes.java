@@ -3,6 +3,7 @@ package dev.ledgerline.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -61,7 +62,9 @@ record TableRoutes(
     }
 
     private Request positioned(Request request) {
-        Request stated = knowsVectors ? request.header(DeletionVector.HEADER, DeletionVector.FEATURE) : request;
+        Request stated = request.header(
+                DeletionVector.HEADER,
+                knowsVectors ? DeletionVector.FEATURE + "," + EntryChecksum.FEATURE : EntryChecksum.FEATURE);
         return position.statedIn(stated.onSuccess(position::note));
     }
 

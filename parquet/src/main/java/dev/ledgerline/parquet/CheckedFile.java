@@ -55,8 +55,13 @@ public final class CheckedFile {
                 file.ranges().read(position, into, at, length);
             }
         }));
-        FileIdentity.require(file.name(), file.size(), modificationTime, () -> Optional.ofNullable(checked.checksums));
-        return new FileBytes(file.name(), file.size(), checked::readFully);
+        return checked.ofEntry(modificationTime);
+    }
+
+    /** Its bytes, unless its name shows that an entry of this time was made for another file. */
+    public FileBytes ofEntry(long modificationTime) {
+        FileIdentity.require(file.name(), file.size(), modificationTime, () -> Optional.ofNullable(checksums));
+        return new FileBytes(file.name(), file.size(), this::readFully);
     }
 
     private void readFully(long position, byte[] into, int at, int length) {
@@ -67,12 +72,15 @@ public final class CheckedFile {
     }
 
     /** Tests a table's file. One that Ledgerline wrote was committed with its true size, which is 0 if unknown. */
-    public static void requireWhole(Path path, String name, long committedBytes, long modificationTime) {
+    public static void requireWhole(
+            Path path, String name, long committedBytes, long modificationTime, @Nullable Long crc32c) {
         long bytes = path.toFile().length();
         Optional<Checksums> checksums = testedChecksums(path, name);
         boolean isOwn = checksums.isPresent();
         if (committedBytes > 0 && bytes != committedBytes && (isOwn || hasLostItsEnd(path, name))) {
             throw Checksums.damaged(name, "it has " + bytes + " bytes, but was committed with " + committedBytes);
+        } else if (crc32c != null) {
+            FileChecksum.require(path, name, crc32c);
         } else if (!isOwn) {
             PageChecksums.requireMatch(path, name);
         }
@@ -85,7 +93,7 @@ public final class CheckedFile {
 
     /** Tests all of a file on this machine, by Ledgerline's checksums or else by those of its pages. */
     public static void requireWhole(Path path, String name) {
-        requireWhole(path, name, path.toFile().length(), 0);
+        requireWhole(path, name, path.toFile().length(), 0, null);
     }
 
     /** Works on all cores. Empty if the file has none. */

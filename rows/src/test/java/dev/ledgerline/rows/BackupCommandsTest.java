@@ -79,6 +79,36 @@ class BackupCommandsTest {
     }
 
     @Test
+    void soDoesASoundFileInAnothersPlace() throws IOException {
+        serveRows(product.store());
+        product.output("create", "u", "--schema", "id long");
+        product.output("append", "u", write("one.csv", "id\n1\n"));
+        product.output("append", "u", write("two.csv", "id\n2\n"));
+        List<Path> files;
+        try (Stream<Path> all = Files.list(Path.of(product.store(), "u"))) {
+            files = all.filter(path -> path.toString().endsWith(".parquet")).toList();
+        }
+        byte[] other = Files.readAllBytes(files.get(1));
+        assertThat(files.get(0)).hasSize(other.length);
+        Path registered = Files.copy(files.get(0), files.get(0).resolveSibling("registered.parquet"));
+        product.output("append", "u", "--register", registered.toString());
+        String backups = folder.resolve("backups").toString();
+
+        for (Path file : List.of(files.get(0), registered)) {
+            byte[] own = Files.readAllBytes(file);
+            Files.write(file, other);
+            Result swapped = product.run("backup", "u", "--to", backups + file.getFileName());
+            assertThat(swapped.status()).isNotZero();
+            assertThat(swapped.err()).contains(file + " is damaged");
+            Files.write(file, own);
+        }
+
+        product.output("backup", "u", "--to", backups);
+        product.output("recover", "u", "--from", backups, "--replace");
+        assertThat(product.output("files", "u", "--format", "json")).containsOnlyOnce("crc32c");
+    }
+
+    @Test
     void filesBehindLinksAreNotTakenForMissing() throws IOException {
         serveRows(product.store());
         for (String partition : List.of("city=Oslo", "city=Bergen")) {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.rows.append.AppendOptions;
@@ -23,8 +25,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -172,6 +176,53 @@ class DamagedFilesTest {
         assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("a.parquet is damaged");
         assertThatThrownBy(() -> cluster.rows.append("t", List.of(copy), AppendOptions.DEFAULTS))
                 .hasMessageContaining(copy + " is damaged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegisteredFileIsTestedByItsEntrysChecksum(boolean withVector) throws IOException {
+        cluster = new TestCluster(folder);
+        cluster.client.create(
+                "t", table("id long; amount long").withProperties(Map.of("deletionVectors", "" + withVector)));
+        cluster.putParquet("t", "a.parquet", "SELECT range AS id, 2 * range AS amount FROM range(100)");
+        String location = cluster.store("t").location() + "/a.parquet";
+        cluster.rows.register("t", List.of(location), AppendOptions.DEFAULTS);
+        cluster.append("t", "id,amount\n400,4\n");
+        if (withVector) {
+            cluster.rows.delete("t", "id = 7", RewriteOptions.DEFAULTS);
+        }
+        cluster.client.table("t").checkpoint(true);
+        assertThat(cluster.select("FROM t")).hasSize(withVector ? 100 : 101);
+
+        cluster.store("t").delete(List.of("a.parquet"));
+        cluster.putParquet("t", "a.parquet", "SELECT range AS id, range AS amount FROM range(100)");
+
+        for (ThrowingCallable command : List.<ThrowingCallable>of(
+                () -> cluster.select("FROM t"),
+                () -> cluster.select("SELECT min(id) FROM t"),
+                () -> merge("id,amount\n1,5\n"),
+                () -> cluster.rows.optimize("t", null, 1 << 20, null))) {
+            assertThatThrownBy(command).hasMessageContaining(location + " is damaged: its crc32c is");
+        }
+    }
+
+    @Test
+    void aFlippedBitIsFoundUntilTheFileIsRegisteredAgain() throws IOException {
+        startWithForeignFile(false);
+        List<String> location = List.of(cluster.store("t").location() + "/a.parquet");
+        CRC32C sum = new CRC32C();
+        sum.update(Files.readAllBytes(onlyFile()));
+        TableClient table = cluster.client.table("t");
+        DataFile entry = DataFile.of("a.parquet", Files.size(onlyFile())).withCrc32c(sum.getValue());
+        table.commit(Actions.of(List.of(entry), List.of()));
+        assertThat(cluster.select("FROM t")).hasSize(1);
+
+        damage("a.parquet");
+
+        assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("committed with " + sum.getValue());
+        assertThat(problems()).singleElement().asString().contains("its crc32c is");
+        cluster.rows.register("t", location, AppendOptions.DEFAULTS);
+        assertThat(cluster.select("FROM t")).hasSize(1);
     }
 
     @Test

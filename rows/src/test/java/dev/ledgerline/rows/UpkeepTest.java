@@ -107,6 +107,17 @@ class UpkeepTest {
     }
 
     @Test
+    void aFileThatFailsItsEntrysChecksumIsNotPacked() throws Exception {
+        DataFile entry = table.plan(PlanRequest.ALL).toList().get(0).withCrc32c(7L);
+        table.commit(Actions.of(List.of(entry), List.of()));
+
+        workUntil(() -> table.upkeep().problem() != null);
+
+        assertThat(table.upkeep().problem()).contains(entry.path() + " is damaged: its crc32c is");
+        assertThat(cluster.livePaths("t")).contains(entry.path());
+    }
+
+    @Test
     void aMergeWithEndlessTasksLeavesPackingAWorker() {
         table.openMerge(MergeRequest.of(null, 1000).withWork(Json.mapper().createObjectNode()));
 

@@ -17,6 +17,7 @@ record FilePart(
         long modificationTime,
         Map<String, @Nullable String> partitionValues,
         @Nullable DeletionVector vector,
+        @Nullable Long crc32c,
         long start,
         long length)
         implements Serializable {
@@ -46,6 +47,7 @@ record FilePart(
                 file.modificationTime(),
                 new HashMap<>(file.partitionValues()),
                 file.deletionVector(),
+                file.crc32c(),
                 start,
                 length);
     }
@@ -55,6 +57,6 @@ record FilePart(
     }
 
     DataFile file() {
-        return new DataFile(path, size, modificationTime, partitionValues, null, true, root, Map.of(), vector);
+        return new DataFile(path, size, modificationTime, partitionValues, null, true, root, Map.of(), vector, crc32c);
     }
 }

@@ -6,6 +6,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.ChangedColumns;
+import dev.ledgerline.parquet.FileChecksum;
 import dev.ledgerline.parquet.FileIdentity;
 import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.StoredFooter;
@@ -53,6 +54,7 @@ final class FooterCheck {
         }
         DataFile file = part.file();
         Store folder = folders.computeIfAbsent(Objects.requireNonNullElse(file.root(), tableFolder), Stores::open);
+        FileChecksum.requireIfSmall(folder, file.path(), file.size(), file.crc32c());
         StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
         if (footer == null) {
             return false;

@@ -59,6 +59,22 @@ class DamagedFilesTest extends OnSpark {
     }
 
     @Test
+    void soDoesOneInThePlaceOfARegisteredFile() throws IOException {
+        sql("CREATE TABLE ledger.registered AS SELECT 1L AS id");
+        Path folder = Path.of(client.table("registered").describe().location());
+        Path file = Files.copy(folder.resolve(paths("registered", "true").get(0)), folder.resolve("a.parquet"));
+        product.output("append", "registered", "--register", file.toString());
+        sql("INSERT INTO ledger.registered VALUES (2L)");
+        assertThat(number("SELECT sum(id) FROM ledger.registered")).isEqualTo(4);
+        Files.write(
+                file,
+                Files.readAllBytes(folder.resolve(paths("registered", "id = 2").get(0))));
+
+        assertThatThrownBy(() -> number("SELECT sum(id) FROM ledger.registered"))
+                .hasStackTraceContaining(file + " is damaged: its crc32c is");
+    }
+
+    @Test
     void rangesFromS3AreTestedToo() throws IOException {
         sql("CREATE TABLE bucket.damaged AS SELECT id * %dL AS amount FROM range(0, 2, 1, 1)".formatted(AMOUNT));
         String path = spark.sql("SELECT _file FROM bucket.damaged").first().getString(0);

@@ -6,6 +6,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.parquet.FileBytes;
+import dev.ledgerline.parquet.FileChecksum;
 import dev.ledgerline.parquet.StoredFooter;
 import io.trino.parquet.AbstractParquetDataSource;
 import io.trino.parquet.ParquetDataSourceId;
@@ -43,6 +44,7 @@ final class OpenFile extends AbstractParquetDataSource {
         try {
             bytes = CheckedFile.checking(
                     FileBytes.of(folder, file.path(), file.size()), heldBytes(file), file.modificationTime());
+            FileChecksum.requireIfSmall(folder, file.path(), file.size(), file.crc32c());
             footer = StoredFooter.of(bytes);
             metadata = MetadataReader.readFooter(this, OPTIONS, Optional.empty(), Optional.empty());
         } catch (IOException | RuntimeException e) {

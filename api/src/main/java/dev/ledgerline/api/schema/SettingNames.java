@@ -22,16 +22,26 @@ final class SettingNames {
 
     /** A name that has one of these anywhere is about a setting. */
     private static final Map<String, String> STEMS = Map.of(
-            "retention", "retention",
-            "expire", "retention",
-            "vacuum", "retention",
-            "checkpoint", "checkpointInterval",
-            "partition", "partitionBy",
-            "isolation", TableProperties.ISOLATION,
-            "deletionvector", TableProperties.DELETION_VECTORS,
-            "filesize", UpkeepSettings.TARGET_FILE_SIZE,
-            "zorder", UpkeepSettings.CLUSTER_BY,
-            "autocompact", UpkeepSettings.UPKEEP);
+            "retention",
+            "retention",
+            "expire",
+            "retention",
+            "vacuum",
+            "retention",
+            "checkpoint",
+            "checkpointInterval",
+            "partition",
+            "partitionBy",
+            "isolation",
+            TableProperties.ISOLATION,
+            "deletionvector",
+            TableProperties.DELETION_VECTORS,
+            "filesize",
+            UpkeepSettings.TARGET_FILE_SIZE,
+            "zorder",
+            UpkeepSettings.CLUSTER_BY,
+            "autocompact",
+            UpkeepSettings.UPKEEP);
 
     /** The parts of a definition that are no properties, each with the command's option. */
     private static final Map<String, String> FIELDS = Map.of(
@@ -128,7 +138,10 @@ final class SettingNames {
             for (int j = 1; j <= to.length(); j++) {
                 int replaced = edits[i - 1][j - 1] + (from.charAt(i - 1) == to.charAt(j - 1) ? 0 : 1);
                 edits[i][j] = Math.min(replaced, 1 + Math.min(edits[i - 1][j], edits[i][j - 1]));
-                if (i > 1 && j > 1 && from.charAt(i - 1) == to.charAt(j - 2) && from.charAt(i - 2) == to.charAt(j - 1)) {
+                if (i > 1
+                        && j > 1
+                        && from.charAt(i - 1) == to.charAt(j - 2)
+                        && from.charAt(i - 2) == to.charAt(j - 1)) {
                     edits[i][j] = Math.min(edits[i][j], edits[i - 2][j - 2] + 1);
                 }
             }

@@ -45,9 +45,6 @@ public final class TableProperties {
      */
     public static void requireEffective(Map<String, String> present, Map<String, ? extends @Nullable String> changes) {
         changes.forEach((name, value) -> {
-            if (value != null) {
-                check(name, value);
-            }
             if (NAME.matcher(name).matches() && (value != null || !present.containsKey(name))) {
                 SettingNames.requireSettingOrNote(name);
             }

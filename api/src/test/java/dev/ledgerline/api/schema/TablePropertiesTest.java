@@ -62,8 +62,8 @@ class TablePropertiesTest {
     void aSerializableTableTakesNoAppendsOfIceberg() {
         assertThatThrownBy(() -> TableProperties.requireEffective(Map.of(), BOTH))
                 .hasMessageContainingAll("isolation=serializable", "iceberg.appends=true");
-        BOTH.forEach((name, value) -> assertThatThrownBy(
-                        () -> TableProperties.requireEffective(BOTH, Map.of(name, value)))
-                .hasMessageContaining("cannot have both"));
+        BOTH.forEach(
+                (name, value) -> assertThatThrownBy(() -> TableProperties.requireEffective(BOTH, Map.of(name, value)))
+                        .hasMessageContaining("cannot have both"));
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.action;
 
 import static dev.ledgerline.api.LedgerlineException.badRequest;
 
+import dev.ledgerline.api.EntryChecksum;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ enum ActionField {
     STATS("stats"),
     KEYS("keys"),
     ROOT("root"),
+    CHECKSUM(EntryChecksum.FIELD),
     DELETION_VECTOR("deletionVector");
 
     private static final ActionField[] ALL = values();

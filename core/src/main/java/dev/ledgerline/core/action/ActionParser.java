@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
@@ -38,6 +39,7 @@ public final class ActionParser {
     private final Token path = new Token();
     private long size;
     private long modificationTime;
+    private long checksum;
     private int flags;
     private @Nullable DeletionVector vector;
 
@@ -147,6 +149,9 @@ public final class ActionParser {
         JsonBuffer partitionText = partitions.text();
         int row = addEntry(adds, line);
         adds.batch().setPartitionValues(row, partitionText.array(), 0, partitionText.size());
+        if (seen.contains(ActionField.CHECKSUM)) {
+            adds.batch().longs(StreamId.CHECKSUMS).set(row, checksum);
+        }
         if (vector != null) {
             VectorParser.store(vector, adds.batch(), row);
         }
@@ -215,6 +220,7 @@ public final class ActionParser {
         switch (field) {
             case SIZE -> size = Tokens.requireCount(json, field.jsonName);
             case MODIFICATION_TIME -> modificationTime = Tokens.requireCount(json, field.jsonName);
+            case CHECKSUM -> parseChecksum(json);
             case PARTITION_VALUES -> partitions.parse(json);
             case KEYS -> {
                 while (keys.accept(json)) {
@@ -222,6 +228,13 @@ public final class ActionParser {
                 }
             }
             default -> flags |= stats.parse(json);
+        }
+    }
+
+    private void parseChecksum(JsonParser json) throws IOException {
+        checksum = Tokens.requireCount(json, EntryChecksum.FIELD);
+        if (checksum > EntryChecksum.MAX) {
+            throw badRequest("\"crc32c\" is " + checksum + ". Give the file's CRC32C as an unsigned 32-bit number.");
         }
     }
 

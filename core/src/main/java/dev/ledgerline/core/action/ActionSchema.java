@@ -153,7 +153,7 @@ public final class ActionSchema {
         COMMIT,
         /** A commit whose key is known. An earlier release may have accepted spellings that are refused now. */
         REPEAT,
-        /** A repeat whose first copy was read when {@code keys} was a field like any unknown one, and skipped. */
+        /** A repeat whose first copy was read when {@code keys} and {@code crc32c} were unknown fields, and skipped. */
         REPEAT_WITHOUT_KEYS,
         /**
          * Columns go by their physical names. Nobody can correct a statistic any more, so one that is malformed, or
@@ -168,7 +168,7 @@ public final class ActionSchema {
         }
 
         boolean knows(ActionField field) {
-            return field != ActionField.KEYS || this != REPEAT_WITHOUT_KEYS;
+            return (field != ActionField.KEYS && field != ActionField.CHECKSUM) || this != REPEAT_WITHOUT_KEYS;
         }
 
         boolean isFromDelta() {

@@ -3,16 +3,21 @@ package dev.ledgerline.core.action;
 import static dev.ledgerline.core.action.JsonBuffer.literal;
 
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryBatch;
 import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StatisticsReader;
+import dev.ledgerline.core.run.StoredChecksums;
 import dev.ledgerline.core.run.StoredVectors;
+import dev.ledgerline.core.run.StreamId;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -32,6 +37,7 @@ public final class ActionWriter {
     private static final byte[] NO_DATA_CHANGE = literal(",\"dataChange\":false");
     private static final byte[] ROOT = literal(",\"root\":");
     private static final byte[] VECTOR = literal(",\"deletionVector\":");
+    private static final byte[] CHECKSUM = literal(",\"" + EntryChecksum.FIELD + "\":");
     private static final byte[] STATS = literal(",\"stats\":");
     private static final ShortLiteral END = ShortLiteral.of("}}\n");
 
@@ -40,6 +46,7 @@ public final class ActionWriter {
     private final ImportedFiles imported;
     private final StatsColumns chosen;
     private @Nullable StatisticsReader statistics;
+    private @Nullable StatisticsReader checksums;
     private @Nullable StatsWriter statsWriter;
     private @Nullable EntryCursor cursor;
     private @Nullable EntryBatch batch;
@@ -77,6 +84,14 @@ public final class ActionWriter {
         return statistics.read(files);
     }
 
+    /** Likewise their checksums. */
+    public LongVector readChecksums(EntryBatch files) {
+        if (checksums == null) {
+            checksums = new StatisticsReader(List.of(StreamId.CHECKSUMS));
+        }
+        return checksums.read(files).longs(StreamId.CHECKSUMS);
+    }
+
     public void planAdds(Run run, RoaringBitmap rows, boolean withStats, JsonBuffer out) {
         planAdds(batchOf(run, rows), withStats, out);
     }
@@ -108,6 +123,9 @@ public final class ActionWriter {
                 (int) rows.flags().get(row),
                 out);
         partitionValues(rows.partitionValues(), row, out);
+        if (rows.streams().contains(StreamId.CHECKSUMS)) {
+            checksum(rows.longs(StreamId.CHECKSUMS), row, out);
+        }
         DeletionVector vector = StoredVectors.in(rows, row);
         if (vector != null) {
             out.raw(VECTOR).raw(Json.toBytes(vector));
@@ -146,6 +164,10 @@ public final class ActionWriter {
     }
 
     private void adds(EntryBatch files, @Nullable RowBatch stats, int extraFlags, JsonBuffer out) {
+        // Statistics have opened the runs' footers, which a plan by an index need not.
+        boolean hasChecksums = (chosen.hasChecksums() || stats != null)
+                && files.stretches().stream().anyMatch(stretch -> StoredChecksums.mayBeIn(stretch.run()));
+        LongVector sums = hasChecksums ? readChecksums(files) : null;
         int start = out.size();
         int[] offsets = files.pathOffsets();
         byte[] paths = files.pathBytes();
@@ -163,6 +185,9 @@ public final class ActionWriter {
                 out.raw(ROOT).string(imported.spareRoot());
             }
             partitionValues(files.partitionValues(), files.partitionId(i), out);
+            if (sums != null) {
+                checksum(sums, i, out);
+            }
             byte[] vector = vector(files, i);
             if (vector != null) {
                 out.raw(VECTOR).raw(vector);
@@ -172,6 +197,14 @@ public final class ActionWriter {
                 // Growing by steps would allocate three times as much.
                 out.makeRoom((int) Math.min(MOST_GUESSED_BYTES, 17L * (out.size() - start) / 16 * (files.count() - 1)));
             }
+        }
+    }
+
+    private static void checksum(LongVector sums, int row, JsonBuffer out) {
+        Long sum = StoredChecksums.in(sums, row);
+        if (sum != null) {
+            out.raw(CHECKSUM).makeRoom(Digits.MOST_BYTES);
+            out.extendTo(Digits.put(sum, out.array(), out.size()));
         }
     }
 

@@ -39,7 +39,7 @@ public final class RunFit {
     public RunFit(TableDefinition table) {
         schema = ActionSchema.of(table);
         streams = new HashSet<>(schema.streams());
-        streams.addAll(List.of(StreamId.SUSPECTS, StreamId.VECTORS, StreamId.DELETED_ROWS));
+        streams.addAll(List.of(StreamId.SUSPECTS, StreamId.VECTORS, StreamId.DELETED_ROWS, StreamId.CHECKSUMS));
         if (!table.history().widenedIds().isEmpty()) {
             schema.streams().stream()
                     .map(WidenedDecimals::narrowOf)

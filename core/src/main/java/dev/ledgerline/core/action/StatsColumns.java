@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The leaves whose statistics a plan lists. Any choice but {@link #NONE} also has {@code numRecords}. Immutable. */
 public final class StatsColumns {
-    public static final StatsColumns NONE = new StatsColumns(new BitSet());
-    public static final StatsColumns ALL = new StatsColumns(null);
+    public static final StatsColumns NONE = new StatsColumns(new BitSet(), true, false);
+    public static final StatsColumns ALL = new StatsColumns(null, false, false);
 
     private final @Nullable BitSet ordinals;
+    private final boolean isNone;
+    private final boolean hasChecksums;
 
-    private StatsColumns(@Nullable BitSet ordinals) {
+    private StatsColumns(@Nullable BitSet ordinals, boolean isNone, boolean hasChecksums) {
         this.ordinals = ordinals;
+        this.isNone = isNone;
+        this.hasChecksums = hasChecksums;
     }
 
     public static StatsColumns of(boolean all) {
@@ -51,11 +55,20 @@ public final class StatsColumns {
                                 + "', which is no column of this version. Spell it as the schema does, and a struct's field as STRUCT.FIELD.");
             }
         }
-        return new StatsColumns(ordinals);
+        return new StatsColumns(ordinals, false, false);
+    }
+
+    /** The same, for a plan that also lists the checksums of entries. */
+    public StatsColumns withChecksums() {
+        return new StatsColumns(ordinals, isNone, true);
+    }
+
+    public boolean hasChecksums() {
+        return hasChecksums;
     }
 
     public boolean isNone() {
-        return this == NONE;
+        return isNone;
     }
 
     boolean hasLeaf(int ordinal) {

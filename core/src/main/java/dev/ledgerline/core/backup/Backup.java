@@ -370,6 +370,8 @@ public final class Backup {
                 return store(file);
             } else if (file.ownCopy() != null) {
                 return options.readsBack() && hasChanged(file, earlier) ? storeChanged(file, earlier) : earlier;
+            } else if (file.crc32c() != null) {
+                return file.crc32c().intValue() == earlier.checksum() ? earlier.inRun(file.run()) : store(file);
             }
             // Neither a size nor a date shows that a path which is in another run now has the same content.
             if (data.fileOf(file).checksum(ContentCheck.NONE) != earlier.checksum()) {

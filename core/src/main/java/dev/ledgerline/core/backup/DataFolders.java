@@ -45,9 +45,19 @@ final class DataFolders {
 
     StoredFile fileOf(FileWalk.File file) {
         if (file.imported() && imported.isSpared(file.path())) {
-            return new StoredFile(copier.open(imported.spareRoot()), file.path(), file.size());
+            return new StoredFile(
+                    copier.open(imported.spareRoot()),
+                    file.path(),
+                    file.size(),
+                    file.modificationTime(),
+                    file.crc32c());
         }
-        return new StoredFile(file.imported() && root != null ? root : own, file.path(), file.size());
+        return new StoredFile(
+                file.imported() && root != null ? root : own,
+                file.path(),
+                file.size(),
+                file.modificationTime(),
+                file.crc32c());
     }
 
     /**

@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.StoredChecksums;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ final class FileWalk implements AutoCloseable {
 
     private final Reservation memory;
     private final KeyMerge paths;
+    private final List<MaskedRun> runs;
+    private final StoredChecksums checksums = new StoredChecksums();
     private final int indexRuns;
     private final long[] marks;
     private @Nullable Copy copy;
@@ -35,6 +38,8 @@ final class FileWalk implements AutoCloseable {
     record File(
             String path,
             long size,
+            long modificationTime,
+            @Nullable Long crc32c,
             boolean imported,
             long run,
             @Nullable Copy copy) {
@@ -52,6 +57,7 @@ final class FileWalk implements AutoCloseable {
         inputs.addAll(storage.open(files));
         MemoryBudget budget = storage.resources().memory();
         long bytes = budget.shareBytes(MemoryBudget.Use.COMMIT) / 2;
+        this.runs = inputs;
         this.indexRuns = index.size();
         this.marks =
                 files.runs().stream().mapToLong(run -> Copy.markOf(run.id())).toArray();
@@ -70,7 +76,14 @@ final class FileWalk implements AutoCloseable {
             }
             if (!isIndexRow) {
                 boolean imported = (entry.flags() & RowBatch.EXTERNAL) != 0;
-                batch.add(new File(entry.path(), entry.size(), imported, marks[paths.source() - indexRuns], copy));
+                batch.add(new File(
+                        entry.path(),
+                        entry.size(),
+                        entry.modificationTime(),
+                        checksums.read(runs.get(paths.source()).run(), entry.row()),
+                        imported,
+                        marks[paths.source() - indexRuns],
+                        copy));
                 bytes += Math.min(entry.size(), BATCH_BYTES);
             }
         }

@@ -16,8 +16,16 @@ import org.jspecify.annotations.Nullable;
  * An object that should have {@code size} bytes. It is read a megabyte at a time.
  *
  * <p>Every read throws {@link Unsound} unless the object is there with just that size.
+ *
+ * @param modificationTime its entry's, or 0
+ * @param crc32c its entry's, which every read tests too
  */
-record StoredFile(Store store, String name, long size) {
+record StoredFile(
+        Store store,
+        String name,
+        long size,
+        long modificationTime,
+        @Nullable Long crc32c) {
     private static final int STEP_BYTES = 1 << 20;
     private static final int LEAST_BUFFER_BYTES = 32 << 10;
 
@@ -28,6 +36,10 @@ record StoredFile(Store store, String name, long size) {
         Unsound(StoredFile file, String problem) {
             super(ErrorCode.CORRUPT, "The file " + file.location() + " " + problem + ".");
         }
+    }
+
+    StoredFile(Store store, String name, long size) {
+        this(store, name, size, 0, null);
     }
 
     /** What copying a file holds: a piece each for the read, the check, the copy and the upload. */
@@ -104,7 +116,7 @@ record StoredFile(Store store, String name, long size) {
         // A data file's name may have been another's before.
         store.distrust(name);
         try {
-            ContentCheck.Ranges bytes = check.checked(location(), size, open());
+            ContentCheck.Ranges bytes = check.checked(location(), size, modificationTime, open());
             byte[] step = new byte[(int) Math.min(size, STEP_BYTES)];
             for (long position = 0; position < size; position += step.length) {
                 int length = (int) Math.min(step.length, size - position);
@@ -121,7 +133,8 @@ record StoredFile(Store store, String name, long size) {
         } finally {
             store.distrust(name);
         }
-        if (expected != null && expected != (int) checksum.getValue()) {
+        if ((expected != null && expected != (int) checksum.getValue())
+                || (crc32c != null && crc32c != checksum.getValue())) {
             throw damaged();
         }
         return (int) checksum.getValue();

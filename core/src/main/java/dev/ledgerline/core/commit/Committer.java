@@ -1,6 +1,5 @@
 package dev.ledgerline.core.commit;
 
-import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
@@ -10,6 +9,7 @@ import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.checkpoint.Checkpointer;
 import dev.ledgerline.core.log.DatedRun;
@@ -318,6 +318,9 @@ public final class Committer {
                                     revived, joined.marked(), joined.restated(), emptyFiles.countIn(draft.files())),
                     request.sent(),
                     handedIn(joined.change()));
+            if (replacements.addsHaveChecksums()) {
+                return draft.features().announcedWithChecksums(List.of(commit));
+            }
             return request.alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
@@ -498,8 +501,8 @@ public final class Committer {
             }
             // These may name a new column.
             if (!how.properties().isEmpty()) {
-                TableProperties.requireEffective(next.properties(), how.properties());
                 next = next.withProperties(how.properties());
+                TableProperties.requireEffective(draft.definition().properties(), how.properties());
             }
             if (!how.addColumns().isEmpty() || changes != null) {
                 requireCreatable(next);

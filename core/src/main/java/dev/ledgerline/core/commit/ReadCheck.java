@@ -1,7 +1,6 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.condition.Condition;

@@ -18,6 +18,7 @@ import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.run.StoredChecksums;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.snapshot.Resolution;
@@ -54,6 +55,7 @@ final class Replacements {
     private final CommitRequest request;
     private final Resolution resolution;
     private @Nullable List<RunRef> runsWithVectors;
+    private @Nullable Boolean addsHaveChecksums;
     private @Nullable Basis basis;
     private Verdict verdict;
 
@@ -129,6 +131,7 @@ final class Replacements {
                         : resolution.removes().liveRowsIn(state.files()),
                 asRead.stream().mapToLong(MaskedRun::liveRows).sum());
         if (!now.equals(basis)) {
+            addsHaveChecksums();
             String unknown = firstWithVector(now.removed, state.files());
             verdict = unknown == null
                     ? compare(asRead, state.files().openOnly(now.replaced, storage), state.slot())
@@ -139,6 +142,15 @@ final class Replacements {
             basis = now;
         }
         return verdict;
+    }
+
+    /** Quick after the first call, which {@link #judge} makes. */
+    boolean addsHaveChecksums() {
+        if (addsHaveChecksums == null) {
+            addsHaveChecksums = request.change().adds().stream()
+                    .anyMatch(run -> StoredChecksums.mayBeIn(storage.runs().open(run)));
+        }
+        return addsHaveChecksums;
     }
 
     private List<RunRef> runsWithVectors() {

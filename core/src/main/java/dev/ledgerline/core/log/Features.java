@@ -1,6 +1,7 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.RunRef;
@@ -28,7 +29,8 @@ public record Features(
     private static final String TOKEN_PATHS = "token-paths";
 
     /** Those that this release knows. */
-    private static final Set<String> KNOWN = Set.of(DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS);
+    private static final Set<String> KNOWN =
+            Set.of(EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
@@ -51,6 +53,21 @@ public record Features(
         return Stream.concat(
                         Stream.of(new Entry.FeaturesRequired(new Features(forReaders, forWriters))), entries.stream())
                 .toList();
+    }
+
+    /** Likewise for entries whose runs have checksums, which no reference to a run tells. A writer could drop those. */
+    public List<Entry> announcedWithChecksums(List<Entry> entries) {
+        if (hasChecksums()) {
+            return entries;
+        }
+        Features next = new Features(readers, with(writers, EntryChecksum.FEATURE, entries, entry -> true));
+        return Stream.concat(Stream.of(new Entry.FeaturesRequired(next)), next.announcedFor(entries).stream())
+                .toList();
+    }
+
+    /** Whether an entry of the table has ever stated its file's checksum. */
+    public boolean hasChecksums() {
+        return writers.contains(EntryChecksum.FEATURE);
     }
 
     private static List<String> with(List<String> named, String feature, List<Entry> entries, Predicate<Entry> uses) {

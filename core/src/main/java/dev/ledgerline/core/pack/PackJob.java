@@ -25,7 +25,8 @@ public final class PackJob {
             @Tag("t") long modificationTime,
             @Tag("v") String partition,
             @Tag("x") boolean external,
-            @Tag("d") @Nullable String deletionVector) {}
+            @Tag("d") @Nullable String deletionVector,
+            @Tag("c") @Nullable Long crc32c) {}
 
     /**
      * What one commit is to replace.

@@ -4,6 +4,7 @@ import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StoredChecksums;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Storage;
@@ -115,6 +116,7 @@ final class Picker {
         PartitionTexts texts = new PartitionTexts();
         long bytes = 0;
         StoredVectors vectors = new StoredVectors();
+        StoredChecksums checksums = new StoredChecksums();
         long characters = 0;
         for (LiveRun run : count.state().files().runs()) {
             Tiers here = count.tallies()
@@ -143,7 +145,8 @@ final class Picker {
                                     ? PartitionTexts.of(file)
                                     : files.get(0).partition(),
                             isExternal,
-                            vector == null ? null : vector.toJson()));
+                            vector == null ? null : vector.toJson(),
+                            checksums.read(opened, file.row())));
                     sum.add(tier, file.size(), file.row(), 1);
                     bytes += file.size();
                     characters += charactersOf(files.get(files.size() - 1));

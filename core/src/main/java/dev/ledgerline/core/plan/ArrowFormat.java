@@ -1,6 +1,7 @@
 package dev.ledgerline.core.plan;
 
 import com.google.flatbuffers.FlatBufferBuilder;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.RowSizes;
 import dev.ledgerline.core.action.StatsColumns;
@@ -27,6 +28,9 @@ record ArrowFormat(TableDefinition table, long version, StatsColumns stats, Impo
         }
         if (table.mayHaveDeletionVectors()) {
             fields.add(text(flat, "deletionVector", true));
+        }
+        if (stats.hasChecksums()) {
+            fields.add(number(flat, EntryChecksum.FIELD, Long.SIZE, true));
         }
         int columns = Schema.createFieldsVector(flat, fields.build().toArray());
         int versionEntry =

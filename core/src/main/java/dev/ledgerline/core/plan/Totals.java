@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
+import dev.ledgerline.core.run.StoredChecksums;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.Vector;
@@ -141,7 +142,8 @@ final class Totals {
                 entry.modificationTime(),
                 valuesIn(textOf(entry.partitionDictionary(), entry.partitionId())),
                 (entry.flags() & RowBatch.EXTERNAL) == 0 ? null : imported.rootOf(entry.path()),
-                vectors.read(run, entry.row(), entry.flags()));
+                vectors.read(run, entry.row(), entry.flags()),
+                new StoredChecksums().read(run, entry.row()));
     }
 
     private static String textOf(BytesVector partitions, int id) {

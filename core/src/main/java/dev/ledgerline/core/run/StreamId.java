@@ -28,6 +28,8 @@ public record StreamId(Role role, int column, Kind kind) {
 
     public static final StreamId DELETED_ROWS = new StreamId(Role.DELETED, 0, Kind.LONG);
 
+    public static final StreamId CHECKSUMS = new StreamId(Role.CHECKSUM, 0, Kind.LONG);
+
     /** A role's bits beyond the first three lie above the column, so the codes of the first eight are as they were. */
     private static final int HIGH_ROLE_SHIFT = 21;
 
@@ -47,7 +49,9 @@ public record StreamId(Role role, int column, Kind kind) {
         /** Only in a {@link RowBatch}: a row's key hashes, five bytes each. A run has them in its key index. */
         KEYS,
         /** A file's deletion vector as bytes, and as a long how many rows that deletes. */
-        DELETED;
+        DELETED,
+        /** The CRC32C of the whole file. */
+        CHECKSUM;
 
         public boolean isOfLeaf() {
             return this == MIN || this == MAX || this == NULL_COUNT;

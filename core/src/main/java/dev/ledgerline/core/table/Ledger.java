@@ -1,11 +1,11 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FormerNames;

@@ -20,7 +20,8 @@ public record View(
         Instant time,
         TableDefinition definition,
         List<MaskedRun> files,
-        ImportedFiles imported) {
+        ImportedFiles imported,
+        boolean mayHaveChecksums) {
     static View of(TableState state, Storage storage) {
         return of(state, storage, storage.open(state.files().forPlans()));
     }
@@ -38,6 +39,13 @@ public record View(
         ImportedFiles imported = table.root() == null
                 ? ImportedFiles.asCommitted(table)
                 : ImportedFiles.of(table, Placement.folderOfLog(storage.store().location()));
-        return new View(state.id(), state.version(), Instant.ofEpochMilli(state.timeMillis()), table, files, imported);
+        return new View(
+                state.id(),
+                state.version(),
+                Instant.ofEpochMilli(state.timeMillis()),
+                table,
+                files,
+                imported,
+                state.features().hasChecksums());
     }
 }

@@ -92,7 +92,7 @@ class BackupTest {
             node.add("file-" + i, "x".repeat(1 << 20));
         }
         List<Integer> widths = new ArrayList<>();
-        node.check = (name, size, bytes) -> {
+        node.check = (name, size, modificationTime, bytes) -> {
             widths.add(node.width);
             return bytes;
         };
@@ -236,7 +236,7 @@ class BackupTest {
     @Test
     void aFileThatFailsItsOwnChecksumIsNotCopied() {
         node.append("a");
-        node.check = (name, size, bytes) -> (position, into, at, length) -> {
+        node.check = (name, size, modificationTime, bytes) -> (position, into, at, length) -> {
             throw new LedgerlineException(ErrorCode.CORRUPT, name);
         };
         assertRefused(ErrorCode.CORRUPT, node::backup).hasMessageContaining("served/t/a is damaged");

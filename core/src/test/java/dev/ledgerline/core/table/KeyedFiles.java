@@ -78,8 +78,8 @@ final class KeyedFiles {
         Condition where = Condition.parse(task.where(), task.columns());
         View all = task.view();
         try (NarrowedFiles kept = ledger.table(TableFixture.NAME).keySets().narrow(all.files(), where, task.range())) {
-            View narrowed =
-                    new View(all.tableId(), all.version(), all.time(), all.definition(), kept.files(), all.imported());
+            View narrowed = new View(
+                    all.tableId(), all.version(), all.time(), all.definition(), kept.files(), all.imported(), false);
             return TableFixture.plan(ledger, narrowed, where, task.range()).keySet();
         }
     }

@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.disk.ForeignFiles;
 import dev.ledgerline.parquet.ColumnLookup;
+import dev.ledgerline.parquet.FileChecksum;
 import dev.ledgerline.parquet.FileColumn;
 import dev.ledgerline.parquet.FileStatistics;
 import dev.ledgerline.parquet.FooterStatistics;
@@ -125,6 +126,8 @@ final class Registration {
                     FileStatistics statistics =
                             Objects.requireNonNullElseGet(measured.get(file), footers.get(file)::statistics);
                     return describe(batch.get(file).entry(), statistics, stored.get(i))
+                            .withCrc32c(FileChecksum.of(
+                                    batch.get(file).path(), batch.get(file).location()))
                             .withKeys(FileWriter.keysOf(batch.get(file).path(), table, engine));
                 })
                 .toList();

@@ -135,7 +135,8 @@ public final class TableFolder {
                         file.path(),
                         file.location(),
                         file.entry().size(),
-                        file.entry().modificationTime()));
+                        file.entry().modificationTime(),
+                        file.entry().crc32c()));
     }
 
     /** For a caller that tests the files' checksums itself. */

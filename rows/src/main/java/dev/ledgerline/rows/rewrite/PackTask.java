@@ -62,7 +62,8 @@ public final class PackTask {
                         true,
                         file.external() ? imported.rootOf(file.path()) : null,
                         Map.of(),
-                        DeletionVector.parse(file.deletionVector())))
+                        DeletionVector.parse(file.deletionVector()),
+                        file.crc32c()))
                 .toList());
         return new PackJob.Result(task.contested, task.unfit, task.problem);
     }

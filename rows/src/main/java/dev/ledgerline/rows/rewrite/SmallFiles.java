@@ -3,6 +3,7 @@ package dev.ledgerline.rows.rewrite;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
@@ -16,6 +17,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,8 @@ final class SmallFiles {
             long fullBinBytes,
             Consumer<List<DataFile>> packer) {
         String files = engine.fill(
-                "part VARCHAR, arrived BIGINT, path VARCHAR, size BIGINT, root VARCHAR, vector VARCHAR", rows -> {
+                "part VARCHAR, arrived BIGINT, path VARCHAR, size BIGINT, root VARCHAR, vector VARCHAR, checksum BIGINT",
+                rows -> {
                     for (DataFile file : plan) {
                         DeletionVector vector = file.deletionVector();
                         // Two files of half the target would not make a better one.
@@ -70,6 +73,7 @@ final class SmallFiles {
                                     .append(file.size())
                                     .append(file.root())
                                     .append(vector == null ? null : vector.toJson())
+                                    .append(Objects.requireNonNullElse(file.crc32c(), EntryChecksum.NONE))
                                     .endRow();
                         }
                     }
@@ -111,7 +115,8 @@ final class SmallFiles {
                 true,
                 row.getString(5),
                 Map.of(),
-                DeletionVector.parse(row.getString(6))));
+                DeletionVector.parse(row.getString(6)),
+                row.getLong(7) == EntryChecksum.NONE ? null : row.getLong(7)));
         binBytes += row.getLong(4);
         if (binBytes >= fullBinBytes || bin.size() == MAX_BATCH_FILES) {
             closeBin(true);

@@ -92,7 +92,8 @@ public final class ParquetCheck implements DataFileCheck {
                     file.path(),
                     file.location(),
                     file.entry().size(),
-                    file.entry().modificationTime());
+                    file.entry().modificationTime(),
+                    file.entry().crc32c());
             return Optional.empty();
         } catch (LedgerlineException e) {
             return Optional.of(e.detail());

@@ -23,6 +23,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.parquet.Conformance;
+import dev.ledgerline.parquet.FileChecksum;
 import dev.ledgerline.parquet.Pages;
 import dev.ledgerline.server.iceberg.Manifests.Added;
 import java.util.ArrayList;
@@ -79,7 +80,8 @@ record Appends(Resources resources, WaitingThreads readers) {
             long size,
             long modificationTime,
             Map<String, @Nullable String> partitionValues,
-            RawValue stats) {}
+            RawValue stats,
+            @Nullable Long crc32c) {}
 
     /** Reads the footers of some files side by side, and hands their entries on. */
     private final class Batches {
@@ -128,7 +130,8 @@ record Appends(Resources resources, WaitingThreads readers) {
                             file.size(),
                             System.currentTimeMillis(),
                             file.partitionValues(),
-                            new RawValue(admit(file)))));
+                            new RawValue(admit(file)),
+                            FileChecksum.ifSmall(folder, file.path(), file.size()))));
         }
 
         private String admit(Added file) {

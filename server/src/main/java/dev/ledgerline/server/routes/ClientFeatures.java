@@ -10,9 +10,13 @@ final class ClientFeatures {
     private ClientFeatures() {}
 
     static boolean knowsVectors(Exchange exchange) {
+        return knows(exchange, DeletionVector.FEATURE);
+    }
+
+    static boolean knows(Exchange exchange, String feature) {
         String features = exchange.header(DeletionVector.HEADER);
         return features != null
-                && Stream.of(features.split(",", -1)).map(String::strip).anyMatch(DeletionVector.FEATURE::equals);
+                && Stream.of(features.split(",", -1)).map(String::strip).anyMatch(feature::equals);
     }
 
     static Sender sender(Exchange exchange) {

@@ -1,6 +1,7 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.StatsColumns;
 import dev.ledgerline.core.condition.Condition;
@@ -55,6 +56,11 @@ final class PlanReply {
         exchange.setHeader("Ledgerline-Version", view.version());
         StatsColumns chosen =
                 statsColumns == null ? StatsColumns.of(stats) : StatsColumns.named(statsColumns, view.definition());
+        // An earlier client finds an Arrow plan's columns by their places.
+        if (view.mayHaveChecksums()
+                && (mediaType.equals(MediaTypes.JSON_LINES) || ClientFeatures.knows(exchange, EntryChecksum.FEATURE))) {
+            chosen = chosen.withChecksums();
+        }
         PlanFormat format =
                 switch (mediaType) {
                     case MediaTypes.COMPACT_ARROW ->
