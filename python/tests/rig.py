@@ -15,6 +15,7 @@ import unittest
 import urllib.request
 import uuid
 from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import Any, ClassVar
 from unittest import mock
@@ -154,7 +155,9 @@ class Cluster(unittest.TestCase):
 
             def do_GET(self) -> None:
                 self.close_connection = True
-                content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                content = bytearray(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+                while self.headers["Transfer-Encoding"] == "chunked" and not content.endswith(b"\r\n0\r\n\r\n"):
+                    content += self.rfile.readline()
                 if is_cut(self.command, self.path):
                     self.wfile.write(b"HTTP/1.1 200 OK\r\n")
                     return
@@ -172,7 +175,7 @@ class Cluster(unittest.TestCase):
 
         self.enterContext(mock.patch.dict("os.environ", AWS_ENDPOINT_URL=self._serve(Handler)))
 
-    def _serve(self, handler: type[http.server.BaseHTTPRequestHandler]) -> str:
+    def _serve(self, handler: type[BaseHTTPRequestHandler]) -> str:
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)

@@ -14,6 +14,7 @@ from pyarrow import fs
 from .errors import BadRequestError, BusyError, ForbiddenError, LedgerlineError, NotFoundError
 
 _ATTEMPTS = 3
+_MARK_BYTES = 16
 _IN_PARTS_FROM_BYTES = 5 << 20
 """S3's least size of a part. pyarrow sends anything smaller in one request, whose status is its outcome."""
 
@@ -99,8 +100,12 @@ class _S3Folder:
     def read(self, path: str) -> pa.Buffer:
         for _ in range(_ATTEMPTS):
             with self._s3.open_input_file(f"{self._prefix}/{path}") as file:
-                content = file.read_buffer()
-                if content.size == file.size() and (content.size > 0 or file.metadata().get("ETag")):
+                content = pa.allocate_buffer(file.size())
+                # A reply without a body counts as all the bytes that were asked for, but overwrites none.
+                mark = secrets.token_bytes(min(content.size, _MARK_BYTES))
+                end = memoryview(content).cast("B")[content.size - len(mark) :]
+                end[:] = mark
+                if file.readinto(content) == content.size and (end != mark if mark else file.metadata().get("ETag")):
                     return content
         raise OSError(f"S3's replies for {path} were cut off.")
 
