@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.source;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -8,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a row of totals by its numbers alone, whatever its label. Chance explains one sum too often, so each number must
- * be the sum of its column, and two of them of three or more terms. It sees every cell of every CSV file, and so reads digits in one pass.
+ * be the sum of its column, and two of them of three or more terms, or one that has five significant digits. It sees every
+ * cell of every CSV file, and so reads digits in one pass.
  */
 final class ColumnSums {
     private static final int LEAST_COLUMNS = 2;
     private static final int LEAST_TERMS = 3;
+    private static final int LEAST_DIGITS_ALONE = 5;
 
     /** The rounding of many terms would otherwise excuse any number. */
     private static final double MOST_RELATIVE_ERROR = 1e-3;
@@ -31,6 +34,7 @@ final class ColumnSums {
     private int column;
     private int labels;
     private int longSums;
+    private boolean hasPreciseSum;
     private boolean hasOtherNumber;
 
     private static final class Sum {
@@ -110,8 +114,16 @@ final class ColumnSums {
                     sums.get(2 * column - 2).add(number, scale * UNITS[point < 0 ? 0 : digits - point]),
                     sums.get(2 * column - 1).add(number, scale * UNITS[comma < 0 ? 0 : digits - comma]));
             hasOtherNumber |= terms < 0;
-            longSums += terms >= LEAST_TERMS && number != 0 ? 1 : 0;
+            if (terms >= LEAST_TERMS && number != 0) {
+                longSums++;
+                hasPreciseSum |= significantDigits(number) >= LEAST_DIGITS_ALONE;
+            }
         }
+    }
+
+    /** Zeros at the end do not count: chance explains 300.00 as well as 3. */
+    private static int significantDigits(double number) {
+        return BigDecimal.valueOf(number).stripTrailingZeros().precision();
     }
 
     private static boolean isOrnament(char c) {
@@ -119,10 +131,11 @@ final class ColumnSums {
     }
 
     private boolean endRow() {
-        boolean isTotal = longSums >= LEAST_COLUMNS && labels <= 1 && !hasOtherNumber;
+        boolean isTotal = (longSums >= LEAST_COLUMNS || hasPreciseSum) && labels <= 1 && !hasOtherNumber;
         column = 0;
         labels = 0;
         longSums = 0;
+        hasPreciseSum = false;
         hasOtherNumber = false;
         return isTotal;
     }

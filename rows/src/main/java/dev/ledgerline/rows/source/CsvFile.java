@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -58,7 +57,7 @@ final class CsvFile extends TextFile {
     }
 
     private void skipTitles(CsvReader rows) throws IOException {
-        CsvHeader header = new CsvHeader(layout().header(), find, options);
+        CsvHeader header = new CsvHeader(layout().header(), false, find, options);
         List<List<@Nullable String>> above = sample(separator()).subList(0, layout().headerRow());
         List<Long> filled = above.stream().map(CsvLayout::filled).toList();
         titleRows = filled.size() - Collections.frequency(filled, 0L);
@@ -151,7 +150,7 @@ final class CsvFile extends TextFile {
             this.cells = cells;
             List<@Nullable String> names = new ArrayList<>(rows.cells());
             columns = columns(names);
-            header = new CsvHeader(names, find, options);
+            header = new CsvHeader(names, !rows.quoted().isEmpty(), find, options);
             spelling = new CsvSpelling(names);
             BitSet quoted = rows.quoted();
             boolean quotesAllNames = quoted.cardinality() == names.size();
@@ -211,15 +210,13 @@ final class CsvFile extends TextFile {
 
         private void passOrHold(List<@Nullable String> row) {
             passHeld();
-            if (options.csv().totalRows() != Doubtful.KEEP && sums.add(row) && !isQuotedAsData(firstValueIn(row))) {
+            if (options.csv().totalRows() != Doubtful.KEEP
+                    && sums.add(row)
+                    && !(quotesMarkData() && spelling.hasNeedlessQuotes(row, rows.quoted()))) {
                 held = new HeldRow(line, new ArrayList<>(row));
             } else {
                 pass(row);
             }
-        }
-
-        private static int firstValueIn(List<@Nullable String> row) {
-            return (int) row.stream().takeWhile(Objects::isNull).count();
         }
 
         private void passHeld() {
@@ -231,11 +228,10 @@ final class CsvFile extends TextFile {
             }
         }
 
-        private boolean isQuotedAsData(int label) {
+        private boolean quotesMarkData() {
             return options.csv().totalRows() == Doubtful.REFUSE
                     && mayBeQuerys
-                    && separator() == ','
-                    && rows.quoted().get(label);
+                    && separator() == ',';
         }
 
         private boolean isEmpty(List<@Nullable String> row) {
@@ -279,7 +275,7 @@ final class CsvFile extends TextFile {
         private boolean skipsAsTotal(List<@Nullable String> row) throws IOException {
             Doubtful chosen = options.csv().totalRows();
             int label = chosen == Doubtful.KEEP ? -1 : TotalRows.labelIn(row);
-            if (label < 0 || isQuotedAsData(label)) {
+            if (label < 0 || (quotesMarkData() && rows.quoted().get(label))) {
                 return false;
             }
             passHeld();

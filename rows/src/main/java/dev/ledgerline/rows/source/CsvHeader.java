@@ -20,6 +20,7 @@ final class CsvHeader {
     private final List<String> names;
     private final Set<String> nameSet;
     private final long named;
+    private final boolean isQuoted;
     private final List<Optional<Field>> columns;
     private final TextOptions options;
     private final TextValues values;
@@ -27,7 +28,8 @@ final class CsvHeader {
     private int loneTitles;
 
     /** @param find gives the table's column of a name, if there is a table yet */
-    CsvHeader(List<@Nullable String> header, Function<String, Optional<Field>> find, TextOptions options) {
+    CsvHeader(List<@Nullable String> header, boolean isQuoted, Function<String, Optional<Field>> find, TextOptions options) {
+        this.isQuoted = isQuoted;
         this.options = options;
         names = namesIn(header);
         nameSet = new HashSet<>(names);
@@ -102,8 +104,10 @@ final class CsvHeader {
                             : "this row starts with a byte order mark, as another file does, but is not the header."
                                     + " Give each file separately.");
         }
-        // A new table's types are chosen without the row. The next reading knows them, and judges it.
-        if (mayBeData && ifInDoubt == Doubtful.REFUSE && columns.stream().anyMatch(Optional::isPresent)) {
+        // A new table's types are chosen without the row. The next reading knows them, and judges it. But a lone quoted
+        // name is also how writers save texts such as 1, 2 and that name, which would then pass for numbers.
+        boolean isJudgedNow = columns.stream().anyMatch(Optional::isPresent) || (isQuoted && named == 1);
+        if (mayBeData && ifInDoubt == Doubtful.REFUSE && isJudgedNow) {
             throw new BadValue("this row may be a value or a repeat of the header. Pass --repeated-headers skip if"
                     + " files were joined, or --repeated-headers keep if it is data.");
         }

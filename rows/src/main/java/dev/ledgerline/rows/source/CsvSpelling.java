@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How {@code query} spells CSV under some names. It quotes only what needs it, so that a needless pair of quotes, which
  * other readers drop, can tell {@code append} that a row is data. Such a pair stands around the last name if a row has
- * only nulls, and around the first cell of a row that reads like the header, and a label such as "Total".
+ * only nulls, and around the first cell of a row that reads like the header, a label such as "Total", and one value of
+ * a last row of sums.
  */
 public final class CsvSpelling {
     private static final String NEEDS_QUOTES = "^[\\s\\p{Z}\\x0B\\x1C-\\x1F]*\\z|^\\x{FEFF}|[\",\\r\\n]";
@@ -72,6 +73,11 @@ public final class CsvSpelling {
         int apart = readsLikeHeader ? cellSetApart() : NONE;
         return IntStream.range(0, cells.size())
                 .allMatch(i -> quoted.get(i) == (i == apart || needsQuotes(cells.get(i))));
+    }
+
+    /** Whether a row has quotes that not every writer would give it. */
+    boolean hasNeedlessQuotes(List<@Nullable String> cells, BitSet quoted) {
+        return quoted.stream().mapToObj(cells::get).anyMatch(cell -> cell != null && !nameNeedsQuotes.matcher(cell).find());
     }
 
     /** Bare, the spaces at its ends would pass for padding. */

@@ -2,10 +2,13 @@ package dev.ledgerline.rows.source;
 
 import java.io.IOException;
 import java.io.Writer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the lines of {@code query}'s CSV. If the last would pass for a row of totals, its first value gets quotes. */
+/** Writes the lines of {@code query}'s CSV. If the last would pass for a row of totals, its first bare value gets quotes. */
 public final class PrintedLines {
+    private static final Pattern FIRST_BARE_VALUE = Pattern.compile("^((?:,|\"[^\"]*+\")*+)([^\",]++)");
+
     private final ColumnSums sums = new ColumnSums();
     private @Nullable String held;
 
@@ -21,7 +24,8 @@ public final class PrintedLines {
 
     public void finish(Writer out) throws IOException {
         if (held != null) {
-            out.append(held.replaceFirst("^(,*+)([^\",]++)", "$1\"$2\"")).append('\n');
+            out.append(FIRST_BARE_VALUE.matcher(held).replaceFirst("$1\"$2\"")).append('\n');
+            held = null;
         }
     }
 }

@@ -44,6 +44,9 @@ final class TypeGuess {
     /** A value that would be of another type than text, had the user named its spelling. */
     private @Nullable LedgerlineException doubt;
 
+    /** A JSON string such as "n/a", which is text only beside other text. */
+    private @Nullable LedgerlineException quotedNull;
+
     private @Nullable LedgerlineException shortened;
     private @Nullable LedgerlineException strayWord;
     private long words;
@@ -84,8 +87,8 @@ final class TypeGuess {
             } else {
                 seeScalar(text, value instanceof Cells.Quoted);
             }
-        } else if (value instanceof Cells.Quoted) {
-            kinds.add(Kind.TEXT);
+        } else if (value instanceof Cells.Quoted && !isSurelyText()) {
+            seeQuotedNull(value.toString());
         }
     }
 
@@ -105,8 +108,11 @@ final class TypeGuess {
         if (strayWord != null && !hasCodes && 2 * words < scalars - nullWords) {
             throw strayWord;
         }
-        if (kinds.contains(Kind.TEXT) || kinds.size() > 1) {
+        if (kinds.contains(Kind.TEXT) || kinds.size() > 1 || (quotedNull != null && kinds.isEmpty() && doubt == null)) {
             return Primitive.STRING;
+        }
+        if (quotedNull != null) {
+            throw quotedNull;
         }
         if (doubt != null) {
             throw doubt;
@@ -153,18 +159,33 @@ final class TypeGuess {
             hasClock |= moment.hasClock();
         } else if (TimeText.isAmbiguous(text)) {
             seeDoubt(times.refusal(text));
+        } else if (quoted && isNullWord(text)) {
+            nullWords++;
+            seeQuotedNull(text);
         } else if (quoted) {
             seeWord(text);
         } else if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
             kinds.add(Kind.BOOLEAN);
-        } else if (NULL_WORDS.contains(text.toLowerCase(Locale.ROOT))) {
+        } else if (isNullWord(text)) {
             nullWords++;
-            seeDoubt(BadValue.of(text, "may not be meant as text." + TextValues.NULL_HINT));
+            seeDoubt(mayBeNull(text));
         } else if (WITH_UNIT.matcher(text).matches()) {
             seeDoubt(BadValue.of(text, "has a unit, and would be text. Remove the unit to store a number."));
         } else {
             seeWord(text);
         }
+    }
+
+    private static boolean isNullWord(String text) {
+        return NULL_WORDS.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    private static BadValue mayBeNull(String text) {
+        return BadValue.of(text, "may not be meant as text." + TextValues.NULL_HINT);
+    }
+
+    private void seeQuotedNull(String text) {
+        quotedNull = quotedNull == null ? refusal.apply(mayBeNull(text)) : quotedNull;
     }
 
     private void seeWord(String text) {

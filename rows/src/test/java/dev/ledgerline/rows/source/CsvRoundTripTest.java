@@ -13,6 +13,7 @@ import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import dev.ledgerline.rows.query.OutputFormat;
 import dev.ledgerline.rows.query.Query;
+import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -86,6 +87,9 @@ class CsvRoundTripTest {
             a string; b long; c long | ('x', 1, 2), ('y', 2, 2), ('z', 4, 1), ('All', 7, 5)
             a string; b long; c long | ('x', 1, 2), ('y', 2, 2), ('z', 4, 1), (NULL, 7, 5)
             a string; b string  | ('1,5', '2'), ('2,5', '2'), ('4', '1'), ('8', '5')
+            a string; b long; c long | ('x', 1, 2), ('y', 2, 2), ('z', 4, 1), ('All, "net"', 7, 5)
+            a string; b double  | ('x', 840.17), ('y', 3.25), ('z', 1211.04), ('All, March', 2054.46)
+            a long              | (10001), (20002), (30003), (60006)
             1 long              | (1), (2)
             a string; 2026 long | ('a', 2026)
             """)
@@ -112,6 +116,20 @@ class CsvRoundTripTest {
 
         assertThat(Source.schemaOf(engine, List.of(file), TextOptions.DEFAULTS, Map.of()))
                 .containsExactly(Field.of("email", Primitive.STRING));
+    }
+
+    @Test
+    void aLastRowOfSumsIsPrintedOnce() throws IOException {
+        StringWriter out = new StringWriter();
+        PrintedLines lines = new PrintedLines();
+        for (String line : List.of("1,2", "2,2", "4,1", "7,5")) {
+            lines.write(line, out);
+        }
+        lines.finish(out);
+        lines.write("1,1", out);
+        lines.finish(out);
+
+        assertThat(out).hasToString("1,2\n2,2\n4,1\n\"7\",5\n1,1\n");
     }
 
     @Test

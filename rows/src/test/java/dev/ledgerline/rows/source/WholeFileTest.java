@@ -405,6 +405,11 @@ class WholeFileTest {
             strings = {
                 "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~Everything,12.5,7",
                 "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~,12.5,7~",
+                "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~\"All depots, March\",12.5,7",
+                "a,b,c~Tea,3,2~Rice,2.5,4~Oil,7,1~\"All \"\"dry\"\" goods\",12.5,7",
+                "a,b,c~Tea,\"1,003.5\",2~Rice,2.5,4~Oil,7,1~,\"1,013.0\",7",
+                "a,b~Oslo,840.17~Porto,3.25~Lyon,1211.04~All depots,2054.46",
+                "c~10001~20002~30003~60006",
                 "a,b,c~Tea,3E+02,2~Rice,2.5e-1,4~Oil,7,1~Everything,307.25,7",
                 "a,b,c~Tea,33.33,2~Rice,33.33,-4~Oil,33.33,1~Razem,100.00,-1",
                 "a;b;c~Tea;1.003,25;2~Rice;2,5;4~Oil;7;1~Yhteens\u00e4;1.012,75;7"
@@ -422,12 +427,37 @@ class WholeFileTest {
     @ValueSource(
             strings = {
                 "a,b,c~v,3,2~w,2.5,4~x,7,1~y,12.5,7~z,1,1",
+                "a,b~v,0~w,100.00~x,100.00~y,100.00~z,300.00",
+                "a,b~v,0~w,0~x,840.17~y,1211.04~z,2051.21",
                 "a,b,c~v,0,0~w,0,0~x,0,1~y,1,0~z,1,1",
                 "a,b,c~v,0.1,1~w,0.1,1~x,0.1,1~y,0.1,1~z,0.3,4"
             })
     void sumsThatChanceExplainsAreData(String text) throws IOException {
         for (TextOptions options : List.of(TextOptions.DEFAULTS, doubtful(Doubtful.SKIP))) {
             assertThat(read("a string; b double; c long", file(text), options)).hasSize(5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"a\"~\"1\"~\"a\"~\"2\"", "\"a\"~1~a~2"})
+    void aNewTablesOnlyColumnMayHoldItsQuotedName(String text) throws IOException {
+        assertThatThrownBy(() -> namesIn(text, Map.of())).hasMessageContainingAll("line 3", "--repeated-headers");
+        assertThat(Source.schemaOf(engine, List.of(file(text)), doubtful(Doubtful.SKIP), Map.of()))
+                .containsExactly(Field.of("a", Primitive.LONG));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n/a", "NULL", ""})
+    void aWordForNothingMakesNoTextOfJsonNumbers(String word) throws IOException {
+        String rows = "{\"a\":%s}~{\"a\":\"" + word + "\"}";
+
+        assertThatThrownBy(() -> namesIn(rows.formatted(5), Map.of())).hasMessageContainingAll("line 2", "--null");
+        assertThat(Source.schemaOf(
+                        engine, List.of(file(rows.formatted(5))), new TextOptions(null, null, false, word), Map.of()))
+                .containsExactly(Field.of("a", Primitive.LONG));
+        for (String other : List.of("\"x\"", "\"none\"", "null")) {
+            assertThat(Source.schemaOf(engine, List.of(file(rows.formatted(other))), TextOptions.DEFAULTS, Map.of()))
+                    .containsExactly(Field.of("a", Primitive.STRING));
         }
     }
 
