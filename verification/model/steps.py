@@ -59,6 +59,7 @@ class Steps:
             columns = [self.add_column, self.rename_column, self.swap_columns, self.drop_column, self.widen_column]
             table = [self.optimize, self.vectors, self.key, self.tag, self.restore, self.rename, self.back_up]
             others = [self.negate, self.insert_missing, self.merge_in_spark, self.commit_own_file, self.append_again]
+            others += [self.merge_events, self.append_folders]
             self.deck = [*rows, *rows, *columns, self.widen_column, *table, self.recover, self.checkpoint, *others]
             self.deck += [self.age] if self.ages else []
             self.random.shuffle(self.deck)
@@ -123,6 +124,38 @@ class Steps:
         source = {key: self._row(key) for key in [*self.random.sample(sorted(rows), 3), next(self.ids)]}
         self._run("merge", "--source", self._file(list(source.values())), "--on=id")
         self._note_rows((rows | source).values())
+
+    def merge_events(self) -> None:
+        """A shuffled feed of partial updates, deletes, and events that its conditions pass over."""
+        rows = {row[ID.serial]: row for row in self.table.newest.rows}
+        keys = [*self.random.sample(sorted(rows), 3), next(self.ids)]
+        events = []
+        for number in range(12):
+            key, op = self.random.choice(keys), self.random.choice(["set", "set", "set", "skip", "delete"])
+            column = PART if key not in rows else self.random.choice([PART, ANCHOR])
+            value = self.random.choice(self._values(column))
+            given = {PART.name: value} if column == PART else {"box": {ANCHOR.name.removeprefix(BOX): value}}
+            events.append(json.dumps({ID.name: key, "seq": number, "op": op} | given))
+            if op == "delete":
+                rows.pop(key, None)
+            elif op == "set":
+                empty = {c.serial: None for c in self.table.newest.columns} | {ID.serial: key}
+                rows[key] = rows.get(key, empty) | {column.serial: value}
+        self.random.shuffle(events)
+        path = self.site.folder / "events.jsonl"
+        path.write_text("\n".join(events))
+        conditions = [f"--{clause}-if=source.op = 'set'" for clause in ("update", "insert")]
+        conditions.append("--delete-if=source.op = 'delete'")
+        self._run("merge", "--source", str(path), "--on=id", "--newest-by=seq", *conditions)
+        self._note_rows(rows.values())
+
+    def append_folders(self) -> None:
+        """Only the folders' names hold the partition column."""
+        rows = [self._row(next(self.ids)) for _ in range(4)]
+        folder = self.site.folder / f"input-{self.table.name}-{rows[0][ID.serial]}"
+        pq.write_to_dataset(to_arrow(self.table.newest.columns, rows), folder, partition_cols=[PART.name])
+        self._run("append", *sorted(str(file) for file in folder.glob("*/*.parquet")))
+        self._note_rows([*self.table.newest.rows, *rows])
 
     def merge_in_spark(self) -> None:
         """Part of its key is a struct's field."""

@@ -11,6 +11,7 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.parquet.HiveFolders;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.NewFiles;
@@ -115,6 +116,7 @@ public final class Append {
             Absences absences = new Absences(info.definition());
             List<DataFile> entries =
                     new Registration(engine, info, absences, !options.text().storedTypes()).entriesOf(locations);
+            requireNoFolderLost(absences);
             CommitResult result = commitOnce(info, entries);
             return result.skipped()
                     ? AppendReport.repeatedAt(result.version())
@@ -126,6 +128,22 @@ public final class Append {
                             absences.byColumn(),
                             false);
         }
+    }
+
+    /** An entry can hold only a partition column's value. */
+    private void requireNoFolderLost(Absences absences) {
+        List<String> chosen = options.text().folderColumns();
+        absences.byColumn().forEach((column, paths) -> {
+            for (String path : paths) {
+                if ((chosen == null || chosen.stream().anyMatch(column::equalsIgnoreCase))
+                        && HiveFolders.valuesIn(path).containsKey(column)) {
+                    throw LedgerlineException.badRequest(
+                            ("%s has the column '%s' only in a folder's name, and the table is not"
+                                            + " partitioned by it. Append it without --register to copy its rows, or pass --no-folder-columns to leave the column null.")
+                                    .formatted(path, column));
+                }
+            }
+        });
     }
 
     private @Nullable TableInfo describeIfPresent() {
@@ -140,8 +158,8 @@ public final class Append {
     }
 
     private TableDefinition define(Engine engine, List<Path> files) {
-        TableDefinition columns =
-                TableDefinition.of(Source.schemaOf(engine, files, options.text(), options.types()), List.of());
+        TableDefinition columns = TableDefinition.of(
+                Source.schemaOf(engine, files, options.text(), options.types(), options.partitionBy()), List.of());
         return TableDefinition.of(columns.schema(), partitionNames(columns));
     }
 

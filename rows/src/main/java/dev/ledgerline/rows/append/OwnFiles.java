@@ -12,6 +12,7 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.parquet.HiveFolders;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.source.Source;
@@ -68,6 +69,11 @@ final class OwnFiles {
         for (Path file : files) {
             Set<String> names = setOf(
                     Fields.all(Source.storedColumns(engine, file)).stream().map(Field::name));
+            if (!names.isEmpty()) {
+                HiveFolders.valuesIn(file.toAbsolutePath().toString()).keySet().stream()
+                        .filter(physical::contains)
+                        .forEach(names::add);
+            }
             if (renamed.stream().noneMatch(field -> names.contains(field.name()))
                     || names.stream().noneMatch(physical::contains)) {
                 continue;

@@ -41,7 +41,7 @@ final class ClauseFlags {
     @Option(
             names = "--newest-by",
             paramLabel = "COLUMNS",
-            description = "Of source rows with one key, take the one that is greatest in these columns.")
+            description = "Apply source rows with one key in the order of these columns, the greatest last.")
     private List<String> newestBy = new ArrayList<>();
 
     MergeClauses clauses() {

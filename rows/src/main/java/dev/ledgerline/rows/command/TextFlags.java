@@ -1,8 +1,12 @@
 package dev.ledgerline.rows.command;
 
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.command.ColumnNames;
 import dev.ledgerline.rows.source.CsvOptions;
 import dev.ledgerline.rows.source.TextOptions;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -69,9 +73,22 @@ final class TextFlags {
             description = "Read Parquet's durations and extension types as the bare numbers or bytes that they store.")
     private boolean storedTypes;
 
+    @Option(
+            names = "--folder-columns",
+            paramLabel = "COLUMNS",
+            description = "Take just these columns from folders named COLUMN=VALUE above the files.")
+    private List<String> folderColumns = new ArrayList<>();
+
+    @Option(names = "--no-folder-columns", description = "Take no column from a folder's name.")
+    private boolean noFolderColumns;
+
     TextOptions options() {
+        if (noFolderColumns && !folderColumns.isEmpty()) {
+            throw LedgerlineException.badRequest("Pass either --folder-columns or --no-folder-columns.");
+        }
+        List<String> folders = noFolderColumns || !folderColumns.isEmpty() ? ColumnNames.of(folderColumns) : null;
         CsvOptions csv = new CsvOptions(quotes, emptyRows, repeatedHeaders, titleRows, totalRows);
         return new TextOptions(
-                encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, csv, storedTypes);
+                encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, csv, storedTypes, folders);
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables that a query names. Each becomes a view of the same name, so DuckDB's own scoping decides what a name
- * means. Only a table with an {@code AT} clause, or with unquoted dots in its name, gets another name, and only for that or for {@link LocalParquet} is the SQL rewritten.
+ * means. Only a table with an {@code AT} clause, or with unquoted dots in its name, gets another name, and only for that, {@link CatalogViews} or {@link LocalParquet} is the SQL rewritten.
  *
  * @param views by name
  */
@@ -39,9 +40,10 @@ record TableReferences(String sql, Map<String, Reference> views) {
         Function<String, List<String>> tables = name -> similar.computeIfAbsent(name, client::tablesNamed);
         boolean rewritten = false;
         Syntax syntax = new Syntax(engine);
+        CatalogViews catalog = new CatalogViews(engine, client, at);
         for (ObjectNode node : references) {
-            if (node.has("function")) {
-                rewritten |= LocalParquet.amendCall(syntax, node);
+            if (!node.path("type").asText().equals("BASE_TABLE")) {
+                rewritten |= readFromCatalog(catalog, syntax, node) || LocalParquet.amendCall(syntax, node);
                 continue;
             }
             String name = node.path("table_name").asText();
@@ -53,7 +55,8 @@ record TableReferences(String sql, Map<String, Reference> views) {
             if (table == null) {
                 String whole = path.size() > 1 ? joined : name;
                 requireOtherMeaning(whole, node, localNames, client);
-                rewritten |= !localNames.contains(whole) && LocalParquet.amendName(syntax, node, whole);
+                rewritten |= !localNames.contains(whole)
+                        && (readFromCatalog(catalog, syntax, node) || LocalParquet.amendName(syntax, node, whole));
             } else if (dotted != null || node.hasNonNull("at_clause")) {
                 String view = engine.newName();
                 views.put(
@@ -72,6 +75,17 @@ record TableReferences(String sql, Map<String, Reference> views) {
         return new TableReferences(rewritten ? Introspection.unparse(engine, tree) : sql, views);
     }
 
+    /** Changes a node that asks what tables there are. Returns whether it did. */
+    private static boolean readFromCatalog(CatalogViews catalog, Syntax syntax, ObjectNode node) {
+        Optional<String> table = catalog.tableFor(node);
+        if (table.isPresent() && node.has("show_type")) {
+            node.removeAll().setAll(syntax.table(table.get()).<ObjectNode>deepCopy());
+        } else {
+            table.ifPresent(name -> redirect(node, name));
+        }
+        return table.isPresent();
+    }
+
     /** Whether a name has no schema, or the one in which the views are made. */
     private static boolean isOwn(List<String> path) {
         return path.size() < 2
@@ -79,7 +93,8 @@ record TableReferences(String sql, Map<String, Reference> views) {
     }
 
     private static void collect(JsonNode node, List<ObjectNode> references, Set<String> localNames) {
-        if (node instanceof ObjectNode object && node.path("type").asText().matches("BASE_TABLE|TABLE_FUNCTION")) {
+        if (node instanceof ObjectNode object
+                && node.path("type").asText().matches("BASE_TABLE|TABLE_FUNCTION|SHOW_REF")) {
             references.add(object);
         }
         node.path("cte_map")

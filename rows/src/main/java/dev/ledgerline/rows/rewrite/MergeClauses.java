@@ -9,8 +9,8 @@ import java.util.List;
  * @param deleteIf which matches are deleted
  * @param updateIf which of the other matches are updated
  * @param insertIf which source rows without a match are inserted
- * @param newestBy of source rows with one key, the one that is greatest in these columns counts. Without any, such
- *     rows are refused
+ * @param newestBy source rows with one key are applied in the order of these columns, the greatest last. Without any,
+ *     such rows are refused
  */
 public record MergeClauses(String deleteIf, String updateIf, String insertIf, List<String> newestBy) {
     public static final String ALWAYS = "true";

@@ -29,6 +29,15 @@ record MergeConditions(RowExpression delete, RowExpression update, RowExpression
                 .toList();
     }
 
+    boolean mentions(String column) {
+        return all().anyMatch(condition -> condition.mentions(column));
+    }
+
+    /** Whether a match is deleted, or null if it stays as it is. */
+    String ofMatch() {
+        return "CASE WHEN %s THEN true WHEN %s THEN false END".formatted(delete.sql(), update.sql());
+    }
+
     /** Refuses conditions that make no sense for this table and these source rows. */
     void requireFit(Engine engine, TableDefinition table, String rows) {
         all().forEach(condition -> condition.requireSingleColumns(ROLE, List.of(SOURCE, TARGET), table.schema()));

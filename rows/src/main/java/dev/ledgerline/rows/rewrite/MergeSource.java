@@ -14,9 +14,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A merge's source in an engine, with one row for each key.
+ * A merge's source in an engine.
  *
- * @param rows the engine's table, with the file's columns, a {@link GivenFields#MASK} and a {@link UpsertRule#ROW_NUMBER}
+ * @param rows the engine's table, with the file's columns, a {@link GivenFields#MASK} and a {@link UpsertRule#ROW_NUMBER},
+ *     or the columns of {@link Events} if a key has several rows
  */
 record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
     /**
@@ -37,7 +38,7 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
                 file,
                 text,
                 Stream.concat(newestBy.stream(), inConditions.stream()).toList());
-        Source source = Source.readChanges(engine, shape, List.of(file), text, keys);
+        Source source = Source.readChanges(engine, shape, file, text, keys);
         List<Field> columns = source.columns().isEmpty() ? keys : source.columns();
         requireOneMeaning(table, columns, file);
         String rows = source.run(select -> engine.keep("SELECT %s, %s, (row_number() OVER ())::INTEGER AS %s FROM (%s)"
@@ -58,12 +59,10 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
             }
         }
         if (order.isEmpty()) {
-            requireDistinct(engine, rows, keys, file, "Keep one row for each key, or pass --newest-by.");
-        } else {
-            dropOlder(engine, rows, keys, columns, order);
-            requireDistinct(engine, rows, keys, file, "They differ, and are equally new: add a column to --newest-by.");
+            Events.requireNone(engine, rows, keys, file);
+            return new MergeSource(rows, columns, false);
         }
-        return new MergeSource(rows, columns, false);
+        return new MergeSource(Events.order(engine, rows, keys, columns, order, file), columns, false);
     }
 
     /** A feed's own {@code __v} would otherwise fill the table's {@code v}, which the user may also have meant. */
@@ -78,35 +77,5 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
                                         .formatted(file, own.name(), column.name()));
                     });
         }
-    }
-
-    /** Also drops repeats of one row. */
-    private static void dropOlder(
-            Engine engine, String rows, List<Field> keys, List<Field> columns, List<Field> order) {
-        engine.execute(("DELETE FROM %1$s WHERE %2$s IN (SELECT %2$s FROM %1$s WHERE %3$s QUALIFY"
-                        + " rank() OVER (PARTITION BY %4$s ORDER BY %5$s) > 1"
-                        + " OR row_number() OVER (PARTITION BY %6$s, %7$s ORDER BY %2$s) > 1)")
-                .formatted(
-                        rows,
-                        UpsertRule.ROW_NUMBER,
-                        UpsertRule.hasNoNull(keys),
-                        Sql.names(keys),
-                        Sql.list(order, column -> Sql.name(column.name()) + " DESC NULLS LAST"),
-                        Sql.names(columns),
-                        GivenFields.MASK));
-    }
-
-    /** As in SQL, a key with a null in it equals no other. */
-    private static void requireDistinct(Engine engine, String rows, List<Field> keys, Path file, String remedy) {
-        String shown =
-                Sql.list(keys, key -> Sql.text(key.name() + " = ") + " || " + Sql.name(key.name()) + "::VARCHAR");
-        String duplicates = ("SELECT left(concat_ws(', ', %1$s), 200), min(%2$s), max(%2$s) FROM %3$s"
-                        + " WHERE %4$s GROUP BY %5$s HAVING count(*) > 1 ORDER BY 2 LIMIT 1")
-                .formatted(shown, UpsertRule.ROW_NUMBER, rows, UpsertRule.hasNoNull(keys), Sql.names(keys));
-        engine.forEachRow(duplicates, row -> {
-            throw LedgerlineException.badRequest(
-                    "%s has a duplicate key: rows %s and %s both have %s. %s Nothing was changed."
-                            .formatted(file, row.getLong(2), row.getLong(3), row.getString(1), remedy));
-        });
     }
 }

@@ -80,8 +80,24 @@ record RowExpression(String sql, JsonNode tree) {
         }
     }
 
+    /** Whether it may use a column or field of this name. */
+    boolean mentions(String name) {
+        return mentions(tree, name);
+    }
+
+    private static boolean mentions(JsonNode node, String name) {
+        return name.equalsIgnoreCase(node.textValue()) || node.valueStream().anyMatch(part -> mentions(part, name));
+    }
+
+    /** Whether it uses this name without a prefix, as in {@code name}, {@code name.field} or {@code name.field.f()}. */
+    boolean startsNameWith(String name) {
+        return usesBare(name)
+                || names().stream().anyMatch(parts -> name.equalsIgnoreCase(parts.get(0)))
+                || tree.findValuesAsText("catalog").stream().anyMatch(name::equalsIgnoreCase);
+    }
+
     /** DuckDB parses {@code name.f()} as a function of the schema {@code name}. */
-    private boolean usesBare(String name) {
+    boolean usesBare(String name) {
         return names().stream().anyMatch(parts -> parts.size() == 1 && name.equalsIgnoreCase(parts.get(0)))
                 || tree.findValuesAsText("schema").stream().anyMatch(name::equalsIgnoreCase);
     }

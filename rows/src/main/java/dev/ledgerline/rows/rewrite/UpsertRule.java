@@ -8,7 +8,6 @@ import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
-import dev.ledgerline.rows.source.GivenFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Deletes rows or gives them the fields of the source row with their key, and remembers which source rows have found a match. */
@@ -30,20 +30,36 @@ final class UpsertRule implements RowRule {
     private final TableDefinition table;
     private final Work.Upsert work;
     private final MergeConditions conditions;
+
+    /** The source rows that have their keys to themselves. */
     private final String source;
+
+    /** Applies the others, if there are any. */
+    private final @Nullable Fold fold;
+
     private final String sameKey;
     private final RoaringBitmap matched = new RoaringBitmap();
     private long keptRows;
+    private @Nullable String foldedInserts;
 
     UpsertRule(Engine engine, TableDefinition table, Work.Upsert work, Path sourceFile) {
         this.engine = engine;
         this.table = table;
         this.work = work;
-        source = "read_parquet(" + engine.fileList(List.of(sourceFile)) + ", hive_partitioning = false)";
-        conditions = MergeConditions.of(engine, work.clauses(), work.now()).exact(engine, table, source);
+        String staged = "read_parquet(" + engine.fileList(List.of(sourceFile)) + ", hive_partitioning = false)";
+        conditions = MergeConditions.of(engine, work.clauses(), work.now()).exact(engine, table, staged);
         sameKey = work.keys().stream()
                 .map(key -> "target.%1$s = source.%1$s".formatted(Sql.name(key)))
                 .collect(Collectors.joining(" AND "));
+        if (engine.columnsOf("FROM " + staged, (name, type) -> name).contains(Events.STEP)) {
+            source = "(SELECT *, %s AS %s FROM %s WHERE %s IS NULL)"
+                    .formatted(Events.KEY_NUMBER, ROW_NUMBER, staged, Events.STEP);
+            fold = new Fold(
+                    table, work, conditions, "(FROM %s WHERE %s IS NOT NULL)".formatted(staged, Events.STEP), sameKey);
+        } else {
+            source = staged;
+            fold = null;
+        }
     }
 
     /** A condition that no key column is null, or holds a null at any depth. DuckDB takes nested nulls for equal. */
@@ -72,11 +88,13 @@ final class UpsertRule implements RowRule {
         List<Field> keys = table.schema().stream()
                 .filter(column -> work.keys().contains(column.name()))
                 .toList();
-        String isDeleted = "CASE WHEN %s THEN true WHEN %s THEN false END AS %s"
-                .formatted(conditions.delete().sql(), conditions.update().sql(), IS_DELETED);
+        String isDeleted = conditions.ofMatch() + " AS " + IS_DELETED;
         String pairs =
                 engine.keep("SELECT %s, source.%s, %s FROM (%s) AS target JOIN (FROM %s WHERE %s) AS source ON %s"
                         .formatted(FileScan.ROW_ID, ROW_NUMBER, isDeleted, scan, source, hasNoNull(keys), sameKey));
+        if (fold != null) {
+            engine.execute("INSERT INTO " + pairs + " " + fold.verdicts(scan));
+        }
         engine.forEachRow("SELECT " + ROW_NUMBER + " FROM " + pairs, row -> matched.add(row.getInt(1)));
         keptRows += engine.number("SELECT count(*) FROM %s WHERE %s IS NULL".formatted(pairs, IS_DELETED));
         engine.execute("DELETE FROM %s WHERE %s IS NULL".formatted(pairs, IS_DELETED));
@@ -85,15 +103,17 @@ final class UpsertRule implements RowRule {
 
     @Override
     public String replacement(String scan, String matches) {
-        String given = "SELECT * FROM %s found JOIN %s USING (%s)".formatted(matches, source, ROW_NUMBER);
-        return "SELECT %s, held.%s FROM (%s) held LEFT JOIN (%s) given USING (%s) WHERE %s IS NOT TRUE"
-                .formatted(
-                        Sql.list(table.schema(), this::updated),
-                        ExtraFields.COLUMN,
-                        scan,
-                        given,
-                        FileScan.ROW_ID,
-                        IS_DELETED);
+        String given = "SELECT * FROM %s found LEFT JOIN %s USING (%s)".formatted(matches, source, ROW_NUMBER);
+        String rows = "(%s) held LEFT JOIN (%s) given USING (%s)".formatted(scan, given, FileScan.ROW_ID);
+        String extra = "held." + ExtraFields.COLUMN;
+        if (fold != null) {
+            String kept = "FROM (%s) SEMI JOIN (FROM %s WHERE NOT %s) USING (%s)"
+                    .formatted(scan, matches, IS_DELETED, FileScan.ROW_ID);
+            rows += " LEFT JOIN (%s) USING (%s)".formatted(fold.changed(kept), FileScan.ROW_ID);
+            extra = "CASE WHEN %s.%s IS NOT TRUE THEN %s END".formatted(Fold.ROW, Fold.IS_NEW, extra);
+        }
+        return "SELECT %s, %s AS %s FROM %s WHERE %s IS NOT TRUE"
+                .formatted(Sql.list(table.schema(), this::updated), extra, ExtraFields.COLUMN, rows, IS_DELETED);
     }
 
     @Override
@@ -116,7 +136,12 @@ final class UpsertRule implements RowRule {
                                 IS_MATCHED,
                                 conditions.insert().sql()),
                 row -> matched.add(row.getInt(1)));
-        return engine.number("SELECT count(*) FROM " + source) - matched.getLongCardinality();
+        long left = engine.number("SELECT count(*) FROM (%s) WHERE NOT %s".formatted(markedSource(), IS_MATCHED));
+        if (fold == null) {
+            return left;
+        }
+        foldedInserts = engine.keep(fold.inserted(matchedNumbers()));
+        return left + engine.number("SELECT count(*) FROM " + foldedInserts);
     }
 
     /** The source rows that have matched so far, as a note for the task that inserts the others. */
@@ -137,58 +162,41 @@ final class UpsertRule implements RowRule {
         matched.or(rows);
     }
 
-    /** A query for the source rows that have matched nothing. */
+    /** After {@link #skipUnwanted}, a query for the rows to insert. */
     String unmatched() {
-        return "SELECT %s FROM (%s) WHERE NOT %s"
-                .formatted(Sql.list(table.schema(), this::inserted), markedSource(), IS_MATCHED);
+        return "SELECT %s FROM (%s) AS source WHERE NOT %s"
+                        .formatted(Sql.list(table.schema(), this::inserted), markedSource(), IS_MATCHED)
+                + (foldedInserts == null ? "" : " UNION ALL FROM " + foldedInserts);
     }
 
     private String markedSource() {
-        String taken = engine.fill(ROW_NUMBER + " INTEGER", rows -> {
+        return "SELECT *, %s IN (FROM %s) AS %s FROM %s".formatted(ROW_NUMBER, matchedNumbers(), IS_MATCHED, source);
+    }
+
+    private String matchedNumbers() {
+        return engine.fill(ROW_NUMBER + " INTEGER", rows -> {
             for (int row : matched) {
                 rows.beginRow().append(row).endRow();
             }
         });
-        return "SELECT *, %s IN (FROM %s) AS %s FROM %s".formatted(ROW_NUMBER, taken, IS_MATCHED, source);
     }
 
     private String updated(Field column) {
         String name = Sql.name(column.name());
-        return work.columns().contains(column.name())
-                ? updated(column, "", "held." + name, "given." + name) + " AS " + name
-                : "held." + name;
-    }
-
-    private String updated(Field field, String parent, String held, String given) {
-        String path = GivenFields.path(parent, field);
-        String value = given;
-        if (field.type() instanceof DataType.Struct struct) {
-            String members = Sql.list(struct.fields(), member -> {
-                String name = Sql.text(member.name());
-                String extract = "struct_extract(%s, %s)";
-                return name + ": "
-                        + updated(member, path, extract.formatted(held, name), extract.formatted(given, name));
-            });
-            value = "CASE WHEN %s IS NOT NULL THEN {%s} END".formatted(given, members);
+        String value = new Patch(work, "given").of(column, "held." + name);
+        if (fold != null) {
+            value = "CASE WHEN %s IS NULL THEN %s ELSE %s END".formatted(Fold.ROW, value, fold.valueOf(column));
         }
-        return "CASE WHEN %s THEN %s ELSE %s END".formatted(isGiven(path), value, held);
+        return value + " AS " + name;
     }
 
     private String inserted(Field column) {
+        String absent =
+                table.partitionBy().contains(column.name()) ? Patch.lacking(column) : Sql.cast("NULL", column.type());
         String name = Sql.name(column.name());
-        String absent = table.partitionBy().contains(column.name())
-                ? Sql.refusal("A row with a new key lacks the partition column '" + column.name() + "'. Add it.")
-                : "NULL";
-        String value = Sql.cast(absent, column.type());
         return work.columns().contains(column.name())
                 ? "CASE WHEN %1$s THEN %2$s ELSE %3$s END AS %2$s"
-                        .formatted(isGiven(GivenFields.path("", column)), name, value)
-                : value + " AS " + name;
-    }
-
-    /** A condition that is true if there is a source row and it gives this field. */
-    private String isGiven(String path) {
-        List<String> fields = work.fields();
-        return fields == null ? ROW_NUMBER + " IS NOT NULL" : GivenFields.isGiven(fields.indexOf(path));
+                        .formatted(new Patch(work, "source").gives(column), name, absent)
+                : absent + " AS " + name;
     }
 }

@@ -22,6 +22,9 @@ interface Cells {
         }
     }
 
+    /** A value that already has its column's type, as one from a folder's name does. */
+    record Typed(Object value) {}
+
     /** A field without text. */
     enum Blank {
         /** {@code ""} from a CSV writer that quotes only where it must: the empty string, if the column can hold one. */

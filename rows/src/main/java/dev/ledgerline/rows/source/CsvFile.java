@@ -229,9 +229,7 @@ final class CsvFile extends TextFile {
         }
 
         private boolean quotesMarkData() {
-            return options.csv().totalRows() == Doubtful.REFUSE
-                    && mayBeQuerys
-                    && separator() == ',';
+            return options.csv().totalRows() == Doubtful.REFUSE && mayBeQuerys && separator() == ',';
         }
 
         private boolean isEmpty(List<@Nullable String> row) {

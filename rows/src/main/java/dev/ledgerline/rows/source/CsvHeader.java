@@ -28,7 +28,11 @@ final class CsvHeader {
     private int loneTitles;
 
     /** @param find gives the table's column of a name, if there is a table yet */
-    CsvHeader(List<@Nullable String> header, boolean isQuoted, Function<String, Optional<Field>> find, TextOptions options) {
+    CsvHeader(
+            List<@Nullable String> header,
+            boolean isQuoted,
+            Function<String, Optional<Field>> find,
+            TextOptions options) {
         this.isQuoted = isQuoted;
         this.options = options;
         names = namesIn(header);

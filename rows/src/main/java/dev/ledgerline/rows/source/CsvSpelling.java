@@ -77,7 +77,9 @@ public final class CsvSpelling {
 
     /** Whether a row has quotes that not every writer would give it. */
     boolean hasNeedlessQuotes(List<@Nullable String> cells, BitSet quoted) {
-        return quoted.stream().mapToObj(cells::get).anyMatch(cell -> cell != null && !nameNeedsQuotes.matcher(cell).find());
+        return quoted.stream()
+                .mapToObj(cells::get)
+                .anyMatch(cell -> cell != null && !nameNeedsQuotes.matcher(cell).find());
     }
 
     /** Bare, the spaces at its ends would pass for padding. */

@@ -78,6 +78,7 @@ public final class GivenFields {
                 }
             }
         }
-        return null;
+        // A null struct clears all of its fields.
+        return cell instanceof Map<?, ?> ? null : cell;
     }
 }

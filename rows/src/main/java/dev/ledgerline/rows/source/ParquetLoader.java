@@ -15,11 +15,15 @@ import dev.ledgerline.rows.parquet.ParquetGroup;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the query that streams Parquet files as rows of a table. A value changes type only if it loses nothing. */
 final class ParquetLoader {
@@ -83,8 +87,13 @@ final class ParquetLoader {
         return Optional.empty();
     }
 
-    /** Returns a query with all of the table's columns, and reports those that the files have. */
-    static String load(TableDefinition table, ParquetGroup group, BiConsumer<Path, Collection<Field>> columnsSeen) {
+    /** Returns a query with all of the table's columns, and reports those that each file or its folders have. */
+    static String load(
+            Engine engine,
+            TableDefinition table,
+            ParquetGroup group,
+            FolderValues folders,
+            BiConsumer<Path, Collection<Field>> columnsSeen) {
         Path file = group.files().get(0).path();
         Map<Field, String> values = new HashMap<>();
         for (StoredColumn source : group.schema().columns()) {
@@ -94,7 +103,25 @@ final class ParquetLoader {
                 throw refusal(file, "the column '" + target.name() + "' appears twice.");
             }
         }
-        columnsSeen.accept(file, values.keySet());
+        Map<Field, List<@Nullable String>> fromFolders = new HashMap<>();
+        for (int i = 0; i < group.files().size(); i++) {
+            Path each = group.files().get(i).path();
+            Set<Field> given = new HashSet<>(values.keySet());
+            for (Field column : folders.columnsOf(each)) {
+                if (given.add(column)) {
+                    Object value = folders.of(each, column);
+                    fromFolders
+                            .computeIfAbsent(
+                                    column,
+                                    unseen -> new ArrayList<>(
+                                            Collections.nCopies(group.files().size(), null)))
+                            .set(i, value == null ? null : TextValues.spell(value));
+                }
+            }
+            columnsSeen.accept(each, given);
+        }
+        fromFolders.forEach((column, texts) ->
+                values.put(column, Sql.cast(engine.constantList(texts) + "[file_index::BIGINT + 1]", column.type())));
         String columns = Sql.list(
                 table.schema(),
                 column -> values.getOrDefault(column, Sql.cast("NULL", column.type())) + " AS "

@@ -38,8 +38,8 @@ public record Source(String select, List<Field> columns, Absences absences, List
 
     /** Reads the rows of a merge, which must have their keys. The query's last column is their {@link GivenFields}. */
     public static Source readChanges(
-            Engine engine, TableDefinition table, List<Path> files, TextOptions options, List<Field> keys) {
-        return read(engine, table, files, options, keys);
+            Engine engine, TableDefinition table, Path file, TextOptions options, List<Field> keys) {
+        return read(engine, table, List.of(file), options, keys);
     }
 
     private static Source read(
@@ -61,17 +61,19 @@ public record Source(String select, List<Field> columns, Absences absences, List
             found.addAll(columns);
             absences.see(file.toString(), columns);
         };
+        FolderValues folders = new FolderValues(table, files, options, keys);
         List<String> selects = new ArrayList<>();
         if (!text.isEmpty()) {
-            selects.add(TextLoader.load(engine, table, text, keys, columnsSeen));
+            selects.add(TextLoader.load(engine, table, text, keys, folders, columnsSeen));
         }
         if (!parquet.isEmpty()) {
             for (ParquetGroup group : ParquetLoader.open(engine, parquet, options)) {
-                String select = ParquetLoader.load(table, group, columnsSeen);
+                String select = ParquetLoader.load(engine, table, group, folders, columnsSeen);
+                // A merge has one file.
                 selects.add(
                         keys == null
                                 ? select
-                                : withMask(select, table, group.schema().fields()));
+                                : withMask(select, table, found, group.schema().fields()));
             }
         }
         return new Source(
@@ -93,18 +95,29 @@ public record Source(String select, List<Field> columns, Absences absences, List
         }
     }
 
-    private static String withMask(String select, TableDefinition table, List<Field> given) {
+    private static String withMask(String select, TableDefinition table, Set<Field> given, List<Field> stored) {
         Object[] cells = new Object[table.schema().size()];
-        for (Field column : given) {
+        given.forEach(column -> cells[table.schema().indexOf(column)] = GivenFields.cellOf(column.type()));
+        for (Field column : stored) {
             cells[table.schema().indexOf(find(table, column.name()).orElseThrow())] = GivenFields.cellOf(column.type());
         }
         return "SELECT *, %s AS %s FROM (%s)"
                 .formatted(Sql.text(GivenFields.mask(table.schema(), cells)), GivenFields.MASK, select);
     }
 
-    /** The columns of a new table, which are the first file's. {@code types} overrides what the rows suggest. */
+    /** The columns of a new table: the first file's, and the folders'. {@code types} overrides what the rows suggest. */
     public static List<Field> schemaOf(
             Engine engine, List<Path> files, TextOptions options, Map<String, DataType> types) {
+        return schemaOf(engine, files, options, types, List.of());
+    }
+
+    /** The same for a partitioned one. */
+    public static List<Field> schemaOf(
+            Engine engine,
+            List<Path> files,
+            TextOptions options,
+            Map<String, DataType> types,
+            List<String> partitionBy) {
         Map<String, DataType> chosen = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         chosen.putAll(types);
         Path file = files.get(0);
@@ -119,7 +132,8 @@ public record Source(String select, List<Field> columns, Absences absences, List
         if (columns.isEmpty()) {
             throw LedgerlineException.badRequest(file + " is empty, so no table can be created from it.");
         }
-        return columns;
+        return new Folders(files, options)
+                .extend(columns, chosen, name -> partitionBy.stream().anyMatch(name::equalsIgnoreCase));
     }
 
     /** The table with those of the named columns that only the file has, such as the kind of a change. */
@@ -133,12 +147,19 @@ public record Source(String select, List<Field> columns, Absences absences, List
             return table;
         }
         FileFormat format = FileFormat.of(file);
-        return table.withColumns(
+        List<Field> own = new ArrayList<>(
                 format == FileFormat.PARQUET
                         ? storedColumns(engine, file).stream()
                                 .filter(column -> isWanted.test(column.name()))
                                 .toList()
                         : SchemaGuess.ofSome(textFile(file, format, options, name -> find(table, name)), isWanted));
+        for (Folders.Column folder : new Folders(List.of(file), options).columns()) {
+            if (isWanted.test(folder.name())
+                    && own.stream().noneMatch(column -> column.name().equalsIgnoreCase(folder.name()))) {
+                own.add(folder.asField());
+            }
+        }
+        return table.withColumns(own);
     }
 
     /** Feeds mark their own fields by underscores before or after a name. */

@@ -46,6 +46,9 @@ final class TextLoader implements Cells {
     private final TextRows converter;
     private final Map<String, Integer> positions = new HashMap<>();
     private final BitSet named = new BitSet();
+    private final FolderValues folders;
+    private final int[] inFolders;
+    private final Map<Integer, Object> folderCells = new HashMap<>();
     private List<TextRows.Row> batch = new ArrayList<>();
     private @Nullable Object[] row;
     private long rows;
@@ -58,6 +61,7 @@ final class TextLoader implements Cells {
             Jobs jobs,
             TextFile file,
             TextRows converter,
+            FolderValues folders,
             long rowsBefore) {
         this.engine = engine;
         this.table = table;
@@ -66,6 +70,9 @@ final class TextLoader implements Cells {
         this.file = file;
         schema = table.schema();
         this.converter = converter;
+        this.folders = folders;
+        inFolders =
+                folders.columnsOf(file.path).stream().mapToInt(schema::indexOf).toArray();
         row = new Object[schema.size()];
         rows = rowsBefore;
     }
@@ -80,6 +87,7 @@ final class TextLoader implements Cells {
             TableDefinition table,
             List<TextFile> files,
             @Nullable List<Field> keys,
+            FolderValues folders,
             BiConsumer<Path, Collection<Field>> columnsSeen) {
         List<Field> columns = new ArrayList<>(table.schema());
         if (keys != null) {
@@ -92,8 +100,8 @@ final class TextLoader implements Cells {
         long rows = 0;
         try (Jobs jobs = new Jobs(THREADS)) {
             for (TextFile file : files) {
-                TextLoader loader =
-                        new TextLoader(engine, table, loaded, jobs, file, new TextRows(file, table, keys), rows);
+                TextLoader loader = new TextLoader(
+                        engine, table, loaded, jobs, file, new TextRows(file, table, keys), folders, rows);
                 file.read(loader);
                 loader.submit();
                 if (file.titleRows > 0) {
@@ -143,12 +151,23 @@ final class TextLoader implements Cells {
 
     @Override
     public void endRow() {
+        for (int column : inFolders) {
+            if (row[column] == null) {
+                row[column] = folderCells.computeIfAbsent(column, this::folderCell);
+            }
+        }
         batch.add(new TextRows.Row(rows++, file.line, row));
         row = new Object[row.length];
         weight += (long) CELL_WEIGHT * row.length;
         if (weight >= BATCH_WEIGHT) {
             submit();
         }
+    }
+
+    private Object folderCell(int column) {
+        named.set(column);
+        Object value = folders.of(file.path, schema.get(column));
+        return value == null ? Cells.Blank.NULL : new Cells.Typed(value);
     }
 
     private void submit() {

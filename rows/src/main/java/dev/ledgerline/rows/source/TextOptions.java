@@ -2,6 +2,7 @@ package dev.ledgerline.rows.source;
 
 import dev.ledgerline.api.LedgerlineException;
 import java.nio.charset.Charset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalPoint whether {@code 1.234} is a little over one, and {@code 1,234} over a thousand
  * @param zeroPadded whether {@code 007} and {@code +7} are the number 7, and not codes
  * @param storedTypes whether a Parquet column is read as it is stored, where its writer noted another meaning for it
+ * @param folderColumns which {@code column=value} folders above the files are columns, or null if the user has not said
  */
 public record TextOptions(
         @Nullable Charset encoding,
@@ -24,7 +26,8 @@ public record TextOptions(
         boolean decimalPoint,
         boolean zeroPadded,
         CsvOptions csv,
-        boolean storedTypes) {
+        boolean storedTypes,
+        @Nullable List<String> folderColumns) {
     public static final TextOptions DEFAULTS = new TextOptions(null, null, false, null);
 
     public TextOptions {
@@ -45,16 +48,45 @@ public record TextOptions(
             @Nullable String nullText,
             boolean decimalPoint,
             boolean zeroPadded) {
-        this(encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, CsvOptions.DEFAULTS, false);
+        this(encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, CsvOptions.DEFAULTS, false, null);
     }
 
     public TextOptions withCsv(CsvOptions csv) {
         return new TextOptions(
-                encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, csv, storedTypes);
+                encoding,
+                dateFormat,
+                decimalComma,
+                nullText,
+                decimalPoint,
+                zeroPadded,
+                csv,
+                storedTypes,
+                folderColumns);
     }
 
     public TextOptions withStoredTypes(boolean storedTypes) {
         return new TextOptions(
-                encoding, dateFormat, decimalComma, nullText, decimalPoint, zeroPadded, csv, storedTypes);
+                encoding,
+                dateFormat,
+                decimalComma,
+                nullText,
+                decimalPoint,
+                zeroPadded,
+                csv,
+                storedTypes,
+                folderColumns);
+    }
+
+    public TextOptions withFolderColumns(List<String> folderColumns) {
+        return new TextOptions(
+                encoding,
+                dateFormat,
+                decimalComma,
+                nullText,
+                decimalPoint,
+                zeroPadded,
+                csv,
+                storedTypes,
+                folderColumns);
     }
 }

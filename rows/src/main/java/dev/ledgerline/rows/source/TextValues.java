@@ -44,6 +44,9 @@ final class TextValues {
         if (type == Primitive.STRING && value instanceof String text) {
             return wellFormed(text);
         }
+        if (value instanceof Cells.Typed typed) {
+            return typed.value();
+        }
         if (value instanceof Cells.Blank || (value instanceof String text && text.isBlank())) {
             boolean canBeEmpty = type == Primitive.STRING || type == Primitive.BINARY;
             return canBeEmpty && value == Cells.Blank.EMPTY ? scalar(value, type) : null;
@@ -165,7 +168,7 @@ final class TextValues {
     }
 
     /** The text that DuckDB casts back to the same value. */
-    private static String spell(Object scalar) {
+    static String spell(Object scalar) {
         if (scalar instanceof byte[] bytes) {
             return Base64.getEncoder().encodeToString(bytes);
         }
