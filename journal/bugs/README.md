@@ -57,7 +57,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | Repairs of a tombstone stalled commits, and could delete both copies | [Fixed](two-repairs-deleted-both-copies.md) |
 | PyIceberg fails on a file with an extra column; a valid `INT96` file with a page of 18 MB is refused at 256 MiB | Reproduced, and open |
 | Under faults, a `vacuum` ended in `conflict` | [One cause](vacuum-ahead-of-its-sequencer.md) is fixed. That it was the one seen is not proven |
-| Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. With `readSideCharPadding=false`, Spark's `DELETE` and `SELECT` picked different rows of a `CHAR` column. A new table of one column skipped, with a warning, a row that equalled its quoted header | Each seen once, and not looked into |
+| Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. With `readSideCharPadding=false`, Spark's `DELETE` and `SELECT` picked different rows of a `CHAR` column | Each seen once, and not looked into |
 | `append` refuses `query`'s CSV if a first cell starts with U+FEFF. The Java client goes on repeating for a minute after its key has expired. A slow copy in name order gets `corrupt`, not `busy`, until its log arrives | Seen, and not fixed. None has a test |
 | While its roots could not be written, a sequencer stored about 3 GiB of unused runs in a minute, for a table of 160 MiB | Seen, and not fixed. No test |
 | A restore's look for its files would take about 20 minutes for 2M files on a distant store. On NFS, a backup may get the inode of the folder that it replaces. Without bounds, a false null count can confirm a null partition value that was wrongly committed | By reading, and not tried |
@@ -154,6 +154,13 @@ None of these has a test. They come on top of the known issues that have no link
 | Commits | A fresh position got `stale` just after a recovery | Seen once |
 | Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
 | Delta | delta-rs's Arrow reader fails on an export whose list holds a null struct with a `NOT NULL` field. A followed compaction can bring in a column of nulls that `verify --data` later objects to | Seen |
+
+## Fixed since 0.4.0
+
+- [`--newest-by` dropped the fields of a key's earlier updates](newest-by-dropped-partial-updates.md)
+- [Columns in folders' names were lost](folder-columns-were-lost.md)
+- [Doubtful values chose a new column's type](doubtful-values-chose-a-type.md)
+- [`SHOW TABLES` listed nothing](show-tables-was-empty.md)
 
 ## Fixed with format 4
 

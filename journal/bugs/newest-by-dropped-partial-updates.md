@@ -20,6 +20,6 @@ A source with events has no column of row numbers under the old name, so an olde
 
 **Test.** `FoldedEventsTest` compares a random feed in one file with the same feed in six. The model test merges such feeds too.
 
-**Cost.** COST
+**Cost.** A feed of 500,000 whole rows, a tenth of them for one key, went into 200,000 rows on an overloaded machine, old and new alternately: 10.3, 8.0 and 7.5 s before, and 11.7, 10.9 and 11.9 s after, with equal tables. Processor time rose from 12 to 21 s.
 
 **Beside it.** The manual's example of `--delete-if` did not compare `seen`, so a late delete removed a newer row. The test uses the new example.
