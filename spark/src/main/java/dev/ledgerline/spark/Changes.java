@@ -55,10 +55,21 @@ record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) {
         return new Changes(table, found, next <= from && found.size() <= MOST_STRETCHES_TO_COMPARE);
     }
 
-    /** All commits after {@code from} as one, which takes two plans however many they are. */
-    static Changes asOne(long from, TableRef table) {
-        boolean isKept = !table.client().history(from + 1, 1).isEmpty();
-        return new Changes(table, List.of(new Stretch(from, table.version())), isKept);
+    /**
+     * As {@link #mayTouch}, for any number of commits. Where they are too many, it compares both ends, and halves the
+     * range if those differ, since commits that do not count may be the cause.
+     */
+    static boolean mayTouchSince(long from, TableRef table, Predicate<CommitInfo> count, String where) {
+        Changes changes = since(from, table, count);
+        if (changes.stretches.size() <= MOST_STRETCHES_TO_COMPARE) {
+            return changes.mayTouch(where, FileGroups.ALL);
+        } else if (table.client().history(from + 1, 1).isEmpty()
+                || !changes.columnsAt(from).equals(changes.columnsAt(table.version()))) {
+            return true;
+        }
+        long middle = (from + table.version()) / 2;
+        return changes.digest(from, where, FileGroups.ALL) != changes.digest(table.version(), where, FileGroups.ALL)
+                && (mayTouchSince(middle, table, count, where) || mayTouchSince(from, table.at(middle), count, where));
     }
 
     static boolean isAppend(CommitInfo commit) {

@@ -33,17 +33,15 @@ final class Copies {
             Source.Stored place,
             TableMemory.Held read,
             State state,
-            Coverage coverage,
             @Nullable UUID stream) {
         Copy(Source.Stored place, TableMemory.Held read, State state) {
-            this(place, read, state, Coverage.NONE, null);
+            this(place, read, state, null);
         }
 
         boolean isSameAs(Copy other) {
             return place.equals(other.place)
                     && read.look().equals(other.read.look())
                     && isSuspected() == other.isSuspected()
-                    && coverage == other.coverage
                     && Objects.equals(stream, other.stream);
         }
 
@@ -67,17 +65,17 @@ final class Copies {
         }
 
         Copy moved(State from, State to) {
-            return state == from ? new Copy(place, read, to, coverage, stream) : this;
+            return state == from ? new Copy(place, read, to, stream) : this;
         }
     }
 
     private final List<Copy> copies = new ArrayList<>();
 
     /** The rows of {@code look} have just been read, and written to {@code place}. */
-    synchronized void made(Source.Stored place, Look look, Coverage coverage) {
+    synchronized void made(Source.Stored place, Look look) {
         copies.removeIf(copy -> copy.isRefused() && copy.place.equals(place));
         copies.replaceAll(copy -> copy.moved(State.REFUSED, State.SUPERSEDED));
-        add(place, look, State.OPEN, coverage);
+        add(place, look, State.OPEN);
     }
 
     /** A frame that may rest on these reads has been written to {@code place}. */
@@ -94,7 +92,7 @@ final class Copies {
         places.add(new Source.Stored("stream " + query));
         copies.removeIf(copy -> query.equals(copy.stream) && places.contains(copy.place));
         TableMemory.Held reached = new TableMemory.Held(Look.unannounced(Source.Way.DRIVER, version, null, null));
-        places.forEach(place -> add(new Copy(place, reached, State.OPEN, Coverage.WHOLE, query)));
+        places.forEach(place -> add(new Copy(place, reached, State.OPEN, query)));
     }
 
     /** Once a batch has ended, its stream has one position for all that it has filled. */
@@ -105,7 +103,7 @@ final class Copies {
     }
 
     /** What was at {@code from} has been written to another place. */
-    synchronized void passedOn(Collection<Source.Stored> from, Places.Destination to, Coverage coverage) {
+    synchronized void passedOn(Collection<Source.Stored> from, Places.Destination to) {
         List<Copy> sources = copies.stream().filter(copy -> copy.isIn(from)).toList();
         if (to.isReplaced()) {
             copies.removeIf(copy -> to.place().holds(copy.place));
@@ -114,7 +112,7 @@ final class Copies {
             if (source.isSuspected()) {
                 add(new Copy(to.place(), source.read, State.SUSPECTED));
             } else {
-                add(to.place(), source.read.look(), State.OPEN, coverage);
+                add(to.place(), source.read.look(), State.OPEN);
             }
         }
     }
@@ -126,11 +124,11 @@ final class Copies {
         copies.removeAll(gone);
         gone.stream()
                 .filter(copy -> !copy.isSuspected())
-                .forEach(copy -> add(Source.Stored.UNKNOWN, copy.read.look(), copy.state, Coverage.NONE));
+                .forEach(copy -> add(Source.Stored.UNKNOWN, copy.read.look(), copy.state));
     }
 
-    private void add(Source.Stored place, Look look, State state, Coverage coverage) {
-        add(new Copy(place, new TableMemory.Held(look), state, coverage, null));
+    private void add(Source.Stored place, Look look, State state) {
+        add(new Copy(place, new TableMemory.Held(look), state));
     }
 
     /** Of the reads that a job repeats, the first and the last are kept. */
@@ -164,16 +162,7 @@ final class Copies {
 
     /** The same without the suspected ones. */
     List<TableMemory.Held> certainAt(Collection<Source.Stored> places) {
-        return reads(copy -> isCertainAt(places, copy));
-    }
-
-    synchronized Coverage coverageAt(Collection<Source.Stored> places) {
-        return Coverage.widest(
-                copies.stream().filter(copy -> isCertainAt(places, copy)).map(Copy::coverage));
-    }
-
-    private boolean isCertainAt(Collection<Source.Stored> places, Copy copy) {
-        return !copy.isSuspected() && copy.isIn(places) && isLatest(copy);
+        return reads(copy -> !copy.isSuspected() && copy.isIn(places) && isLatest(copy));
     }
 
     private boolean isLatest(Copy copy) {

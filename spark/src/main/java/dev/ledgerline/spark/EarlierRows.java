@@ -42,35 +42,25 @@ final class EarlierRows {
         return new EarlierRows(table, List.of(), List.of());
     }
 
-    /**
-     * The reads behind its frames, and behind the copies that it reads. Only other writers' commits count against a copy.
-     *
-     * @param takesUnlistedRows whether it removes or changes the rows that its source lacks. Stored rows of unknown origin
-     *     may then rest on any read, since another program can have written or moved them, unless a known read covers the table
-     * @param readsAllFiles whether its own read of the table rules out no file
-     */
-    static EarlierRows behindSources(TableRef table, boolean takesUnlistedRows, boolean readsAllFiles) {
+    /** The reads behind its frames, and behind the copies that it reads. Only other writers' commits count against a copy. */
+    static EarlierRows behindSources(TableRef table) {
         List<Source.Untraced> rows = RunningStatement.untraced(table);
         List<Source.Stored> places = RunningStatement.placesBesides(table);
         TableMemory memory =
                 places.isEmpty() && rows.isEmpty() ? Provenance.memory(table) : Provenance.memoryUpToNow(table);
-        boolean isCovered = takesUnlistedRows && RunningStatement.covers(table);
-        boolean takesUnseenRows = takesUnlistedRows && !(readsAllFiles && isCovered);
-        Predicate<Source.Stored> isKnown =
-                place -> !memory.copies().certainAt(List.of(place)).isEmpty();
-        List<TableMemory.Held> looks = new ArrayList<>(
-                takesUnseenRows ? memory.copies().at(places) : memory.copies().latestAt(places));
-        if (takesUnseenRows
-                && !places.stream().allMatch(isKnown)
-                && !(isCovered && places.stream().anyMatch(isKnown))) {
-            looks.addAll(memory.copies().anywhere());
-            looks.addAll(memory.latestBehind(ANY_COLLECTED));
-        }
+        List<TableMemory.Held> looks = new ArrayList<>(memory.copies().latestAt(places));
         looks.addAll(memory.behind(rows));
-        if (takesUnseenRows) {
-            looks.addAll(memory.copiesBefore(rows));
-        }
         return new EarlierRows(table, looks, memory.latestBehind(rows));
+    }
+
+    /**
+     * For a statement that takes the rows which its source lacks. Whatever has left Spark can come back as any file, table
+     * or literal, so the oldest such read counts, whichever files it had. Only other writers' commits count against it.
+     */
+    static EarlierRows takenOut(TableRef table) {
+        Optional<TableMemory.Held> oldest = Provenance.memoryUpToNow(table)
+                .oldestTakenOut(RunningStatement.untraced(table), RunningStatement.placesBesides(table));
+        return new EarlierRows(table, oldest.stream().toList(), List.of());
     }
 
     /**
@@ -205,6 +195,15 @@ final class EarlierRows {
         return this;
     }
 
+    /** @param where the files that the statement replaces. Null is all */
+    void requireUnwritten(@Nullable String where) {
+        for (TableMemory.Held held : looks) {
+            if (mayHaveMissed(held, where)) {
+                throw refusal(held.look());
+            }
+        }
+    }
+
     /** Others may go on writing other files for as long as the job runs, so each check begins where the last ended. */
     private boolean mayHaveMissed(TableMemory.Held held, @Nullable String where) {
         if (unseenBy(held).isEmpty()) {
@@ -214,8 +213,7 @@ final class EarlierRows {
         }
         TableMemory.Part part = new TableMemory.Part(where, latest.contains(held));
         long since = Math.max(completeUntil(held), held.partCompleteUntil.getOrDefault(part, 0L));
-        Changes unseen = Changes.since(since, table, commit -> isUnseen(commit, held));
-        if ((unseen.isKnown() ? unseen : Changes.asOne(since, table)).mayTouch(where, FileGroups.ALL)) {
+        if (Changes.mayTouchSince(since, table, commit -> isUnseen(commit, held), where)) {
             return true;
         }
         held.partCompleteUntil.merge(part, table.version(), Math::max);
@@ -325,7 +323,7 @@ final class EarlierRows {
                         + " date. Spark cannot tell whether these rows were made from it, so later writes might be lost or"
                         + " doubled. Nothing was committed. If they were, repeat that read and make them anew. If not, "
                         + Isolation.howToState("none", table)
-                        + ". With a number in its place, that version is checked.",
+                        + ". If they were made from a later read, give its version in place of none.",
                 table.version());
     }
 }

@@ -33,10 +33,15 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
         Map<String, String> settings = settingsFor(table.ref());
         Optional<String> version = Optional.ofNullable(options.getOrDefault(READ_VERSION, settings.get(READ_VERSION)));
         boolean isSerializable = isSerializable(options.getOrDefault(LEVEL, settings.getOrDefault(LEVEL, "default")))
-                || isSerializable(table.definition().properties().getOrDefault(TableProperties.ISOLATION, "default"));
+                || isSerializable(table);
         return version.filter(stated -> !stated.equalsIgnoreCase(NONE))
                 .map(stated -> new Isolation(true, versionOf(table.ref(), stated), false))
                 .orElseGet(() -> new Isolation(isSerializable, null, version.isEmpty()));
+    }
+
+    /** Whether the table's own property asks for it. */
+    static boolean isSerializable(LedgerlineTable table) {
+        return isSerializable(table.definition().properties().getOrDefault(TableProperties.ISOLATION, "default"));
     }
 
     private static boolean isSerializable(String level) {

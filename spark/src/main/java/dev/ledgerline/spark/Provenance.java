@@ -31,6 +31,7 @@ import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
@@ -86,7 +87,7 @@ final class Provenance extends SparkListener {
     private final Map<Integer, Set<Source>> sourcesByRdd = new ConcurrentHashMap<>();
 
     private final CachedQueries caches = new CachedQueries();
-    private final Map<Integer, List<Source>> tablesByCache = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Source>> sourcesByCache = new ConcurrentHashMap<>();
 
     /** An eager checkpoint's job is heard of before its query. */
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
@@ -162,56 +163,12 @@ final class Provenance extends SparkListener {
         return known.sourcesOf(query, query.normalized());
     }
 
-    /** Comes after {@link #of(QueryExecution, TableRef)}, which waits for what Spark has to tell. */
-    static Coverage coverage(QueryExecution query, TableRef table) {
-        return of(query.sparkSession().sparkContext()).coverageOf(query.normalized(), Places.of(table));
-    }
-
-    private Coverage coverageOf(LogicalPlan query, Source.Stored table) {
-        return Coverage.of(query, leaf -> coverageOfLeaf(leaf, table));
-    }
-
-    private Coverage coverageOfLeaf(LogicalPlan leaf, Source.Stored table) {
-        if (leaf instanceof DataSourceV2Relation relation
-                && relation.table() instanceof ChangeTable feed
-                && feed.after() > 0) {
-            return Coverage.NONE;
-        }
-        Set<Source> sources = sourcesOf(leaf);
-        List<Coverage> noted = sources.stream()
-                .flatMap(source ->
-                        source instanceof Source.Covered rows && rows.table().equals(table)
-                                ? Stream.of(rows.coverage())
-                                : null)
-                .toList();
-        if (!noted.isEmpty()) {
-            return Coverage.widest(noted.stream());
-        } else if (tablesAmong(sources).stream().map(Places::of).anyMatch(table::equals)) {
-            return Coverage.WHOLE;
-        }
-        TableMemory memory = memories.get(table);
-        return memory == null ? Coverage.NONE : memory.copies().coverageAt(Source.Stored.among(sources));
-    }
-
     /** With time travel, as the version that was then the newest. */
     private static List<TableRef> tablesAmong(Set<Source> sources) {
         return sources.stream()
                 .map(source -> source instanceof Source.TimeTravel earlier ? earlier.newest() : source)
                 .flatMap(source -> source instanceof TableRef table ? Stream.of(table) : null)
                 .toList();
-    }
-
-    /** Its plan will not be at hand when the RDD is read. */
-    private Set<Source> sourcesOfNewRdd(QueryExecution query) {
-        Set<Source> sources = sourcesOf(query, query.normalized());
-        List<Source.Stored> places = Source.Stored.among(sources);
-        sources.removeIf(Source.Covered.class::isInstance);
-        memories.forEach((table, memory) -> {
-            if (places.contains(table) || !memory.copies().at(places).isEmpty()) {
-                sources.add(new Source.Covered(table, coverageOf(query.normalized(), table)));
-            }
-        });
-        return sources;
     }
 
     /** The VALUES of a statement have a line in its text. */
@@ -259,7 +216,8 @@ final class Provenance extends SparkListener {
         Set<Source> sources = new HashSet<>();
         List<LeafNode> leaves = Trees.nodes(query, LeafNode.class);
         for (LeafNode leaf : leaves) {
-            sources.addAll(Places.readBy((LogicalPlan) leaf));
+            List<Source.Stored> places = Places.readBy((LogicalPlan) leaf);
+            sources.addAll(places);
             if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof LedgerlineTable table) {
                 sources.add(table.ref().isTimeTravel() ? new Source.TimeTravel(table.asKnownToProgram()) : table.ref());
             } else if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof ChangeTable feed) {
@@ -270,9 +228,13 @@ final class Provenance extends SparkListener {
                 addSources(madeAt(leaf), objects.rdd(), sources);
             } else if (isFromProgram(leaf)) {
                 sources.add(new Source.Untraced(Source.Way.DRIVER, madeAt(leaf)));
+            } else if (places.isEmpty() && !(leaf instanceof CTERelationRef)) {
+                sources.add(new Source.Other());
             }
         }
-        sources.removeIf(source -> source instanceof TableRef table && table.isTimeTravel());
+        if (sources.removeIf(source -> source instanceof TableRef table && table.isTimeTravel())) {
+            sources.add(new Source.Other());
+        }
         if (sources.stream().noneMatch(TableRef.class::isInstance)) {
             sources.removeAll(EnumSet.allOf(Source.Step.class));
             return sources;
@@ -295,7 +257,7 @@ final class Provenance extends SparkListener {
                 continue;
             }
             sources.addAll(sourcesByRdd.getOrDefault(rdd.id(), Set.of()));
-            sources.addAll(tablesByCache.getOrDefault(rdd.id(), List.of()));
+            sources.addAll(sourcesByCache.getOrDefault(rdd.id(), List.of()));
             if (rdd instanceof DataSourceRDD
                     && rdd.getNumPartitions() > 0
                     && rdd.partitions()[0] instanceof DataSourceRDDPartition task
@@ -303,6 +265,8 @@ final class Provenance extends SparkListener {
                     && task.inputPartitions().head() instanceof TaskInput input) {
                 sources.add(input.table());
                 sources.add(Places.of(input.table()));
+            } else if (rdd.dependencies().isEmpty() && !(rdd instanceof CheckpointRDD)) {
+                sources.add(new Source.Other());
             }
             if (rdd instanceof FileScanRDD files) {
                 sources.addAll(Places.readBy(files));
@@ -331,7 +295,7 @@ final class Provenance extends SparkListener {
         return !sourcesByRdd.getOrDefault(rdd.id(), Set.of()).stream()
                 .allMatch(source -> source instanceof Source.Stored
                         || source instanceof Source.TimeTravel
-                        || source instanceof Source.Covered);
+                        || source instanceof Source.Other);
     }
 
     @Override
@@ -355,12 +319,13 @@ final class Provenance extends SparkListener {
     }
 
     private void noteIfCache(RDDInfo stored) {
-        if (!tablesByCache.containsKey(stored.id())) {
+        if (!sourcesByCache.containsKey(stored.id())) {
             caches.heldBy(stored.id())
-                    .ifPresent(query -> tablesByCache.put(
+                    .ifPresent(query -> sourcesByCache.put(
                             stored.id(),
                             sourcesOf(query).stream()
-                                    .filter(TableRef.class::isInstance)
+                                    .filter(source ->
+                                            !(source instanceof Source.Step || source instanceof Source.Untraced))
                                     .toList()));
         }
     }
@@ -400,7 +365,9 @@ final class Provenance extends SparkListener {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
-                note(end.qe().executedPlan().execute().id(), sourcesOfNewRdd(end.qe()));
+                note(
+                        end.qe().executedPlan().execute().id(),
+                        sourcesOf(end.qe(), end.qe().normalized()));
                 passDown(lastJob == null ? List.of() : lastJob);
             }
             if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
@@ -448,8 +415,7 @@ final class Provenance extends SparkListener {
         }
         memories.forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
-                Coverage coverage = memory.copies().at(from).isEmpty() ? Coverage.NONE : coverageOf(write, table);
-                memory.copies().passedOn(from, destination, coverage);
+                memory.copies().passedOn(from, destination);
                 memory.stored(frames, destination.place());
             }
         });
@@ -459,10 +425,7 @@ final class Provenance extends SparkListener {
                 String where = table.isTimeTravel() ? null : Scans.where(end.qe(), table);
                 memoryOf(table)
                         .copies()
-                        .made(
-                                destination.place(),
-                                Look.unannounced(Source.Way.DRIVER, table.version(), where, null),
-                                coverageOf(write, Places.of(table)));
+                        .made(destination.place(), Look.unannounced(Source.Way.DRIVER, table.version(), where, null));
             }
         }
     }

@@ -178,9 +178,15 @@ final class RunningStatement {
                 .flatMap(batch -> Read.among(table, Provenance.of(batch, table).stream()));
     }
 
-    /** Whether a read of {@code table}, or a known copy of one, decides which of its rows the statement has. */
-    static boolean covers(TableRef table) {
-        return queries().anyMatch(query -> Provenance.coverage(query, table) != Coverage.NONE);
+    /** Whether all its rows come from {@code table}, by its own scan or by a checkpoint, cache or RDD. */
+    static boolean readsOnly(TableRef table) {
+        List<Source> sources = sources(table).toList();
+        return Read.among(table, sources.stream()).isPresent()
+                && sources.stream()
+                        .allMatch(source -> source instanceof Source.Step
+                                || source.equals(Places.of(table))
+                                || (source instanceof TableRef read && read.isSameTable(table))
+                                || (source instanceof Source.Untraced rows && rows.way() == Source.Way.RDD));
     }
 
     private static Stream<Source> sources(TableRef table) {

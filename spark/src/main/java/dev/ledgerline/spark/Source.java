@@ -4,8 +4,7 @@ import java.util.Collection;
 import java.util.List;
 
 /** Where some of a query's rows come from. */
-sealed interface Source
-        permits TableRef, Source.Untraced, Source.Stored, Source.TimeTravel, Source.Covered, Source.Step {
+sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source.TimeTravel, Source.Other, Source.Step {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -42,8 +41,8 @@ sealed interface Source
     /** Rows of a version that was named while {@code newest} was the table's. Only a copy of them is guarded. */
     record TimeTravel(TableRef newest) implements Source {}
 
-    /** How far a query that has become an RDD covered this table. */
-    record Covered(Stored table, Coverage coverage) implements Source {}
+    /** Rows of any other origin, such as literals or a range. A program can have made them from anything. */
+    record Other() implements Source {}
 
     /** What rows of a table have been through. After both, a row may be there because the table lacked it. */
     enum Step implements Source {

@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,12 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -139,13 +143,20 @@ final class TableMemory {
     }
 
     /**
-     * The copies that were there when the program made these rows. It can have read them without Spark. They count until it
-     * collects the whole table, or repeats a read after a refusal.
+     * The oldest read that has left Spark and still counts against an overwrite from these rows and places.
+     *
+     * <p>One that has ended counts for what is known to have been made before that. Repeating a read in the program ends
+     * the copies too, but not for stored rows, which may be a copy that was moved.
      */
-    synchronized List<Held> copiesBefore(Collection<Source.Untraced> rows) {
-        return copies.anywhere().stream()
-                .filter(copy -> rows.stream().anyMatch(some -> mayRestOn(some, copy, copy.replacedAt)))
-                .toList();
+    synchronized Optional<Held> oldestTakenOut(Collection<Source.Untraced> rows, Collection<Source.Stored> places) {
+        Predicate<Held> counts = held -> held.replacedAt == Long.MAX_VALUE
+                || rows.stream().anyMatch(some -> mayRestOn(some, held, held.replacedAt));
+        return Stream.of(
+                        looks.stream().filter(held -> held.look.way() == Source.Way.DRIVER && counts.test(held)),
+                        copies.anywhere().stream().filter(copy -> !places.isEmpty() || counts.test(copy)),
+                        copies.at(places).stream())
+                .flatMap(reads -> reads)
+                .min(Comparator.comparingLong(held -> held.look.version()));
     }
 
     synchronized boolean isScanned() {
@@ -169,7 +180,7 @@ final class TableMemory {
                 held.repeatedAt = Math.min(held.repeatedAt, look.version());
             }
         }
-        if (look.way() == Source.Way.DRIVER && (isRetry || look.gave() == Look.Gave.TABLE)) {
+        if (look.way() == Source.Way.DRIVER && isRetry) {
             copies.anywhere().stream()
                     .filter(copy -> copy.look.version() < look.version())
                     .forEach(copy -> copy.replacedAt = Math.min(copy.replacedAt, look.version()));

@@ -24,7 +24,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read scan = RunningStatement.scanned(target).orElse(null);
         String keys = table.insertOnlyMerge().map(InsertOnlyMerge::finish).orElse(null);
-        EarlierRows earlier = earlierRows(target, false, null);
+        EarlierRows earlier = earlierRows(target);
         Read read =
                 read().map(all -> earlier.mayExist() ? all : all.byKeys(keys)).orElse(null);
         if (scan != null) {
@@ -66,7 +66,9 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         }
         TableRef version = read == null ? table.ref() : table.ref().at(read.newest());
         FileSelection files = filesOf(version, predicates);
-        EarlierRows earlier = earlierRows(version, true, read);
+        requireVersionIfSerializable();
+        takenOut(version).requireUnwritten(files.where());
+        EarlierRows earlier = earlierRows(version);
         if (read != null) {
             earlier.requireUnchanged();
         }
@@ -93,8 +95,10 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect rewrite(String operation, @Nullable FileSelection files) {
         TableRef target = table.ref();
         Read read = read().orElse(null);
-        EarlierRows earlier = earlierRows(target, RunningStatement.changesUnmatchedRows(), read)
-                .requireUnchanged();
+        if (RunningStatement.changesUnmatchedRows()) {
+            takenOut(target).requireUnwritten(files == null ? null : files.where());
+        }
+        EarlierRows earlier = earlierRows(target).requireUnchanged();
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
         if (!goesByKeys || !operation.equals("delete")) {
             earlier.requireUnrevised(
@@ -126,8 +130,9 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
     Effect mark(String operation, @Nullable FileSelection files) {
         boolean readsOtherRows = read().isPresent()
                 || isolation.readVersion() != null
-                || earlierRows(table.ref(), RunningStatement.changesUnmatchedRows(), null)
-                        .mayExist()
+                || earlierRows(table.ref()).mayExist()
+                || (RunningStatement.changesUnmatchedRows()
+                        && takenOut(table.ref()).mayExist())
                 || RunningStatement.mayRelyOnUnchangedRows();
         return rewrite(operation, files).marking(readsOtherRows ? Effect.Marks.BY_FILE : Effect.Marks.BY_ROW);
     }
@@ -158,10 +163,27 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
                 .map(read -> new Read(versions.oldest(), versions.newest(), read.where()));
     }
 
-    private EarlierRows earlierRows(TableRef version, boolean takesUnlistedRows, @Nullable Read read) {
-        return isolation.followsEarlierReads()
-                ? EarlierRows.behindSources(version, takesUnlistedRows, read != null && read.where() == null)
-                : EarlierRows.none(version);
+    private EarlierRows earlierRows(TableRef version) {
+        return isolation.followsEarlierReads() ? EarlierRows.behindSources(version) : EarlierRows.none(version);
+    }
+
+    /** Whether nothing tells how old the statement's rows are: it states no version, and has a source besides its target. */
+    private boolean isUndated() {
+        return isolation.followsEarlierReads() && !RunningStatement.readsOnly(table.ref());
+    }
+
+    private EarlierRows takenOut(TableRef version) {
+        return isUndated() ? EarlierRows.takenOut(version) : EarlierRows.none(version);
+    }
+
+    /** Its rows may be another program's copy. This is no conflict, since a retry would fare no better. */
+    private void requireVersionIfSerializable() {
+        if (Isolation.isSerializable(table) && isUndated()) {
+            throw LedgerlineException.badRequest(table.name() + " is serializable, so an overwrite from other sources"
+                    + " must state the version that its rows were made from. Nothing was committed. If they were not"
+                    + " made from the table, " + Isolation.howToState("none", table.ref())
+                    + ". Otherwise give that version in place of none.");
+        }
     }
 
     private FileSelection filesOf(TableRef version, Predicate[] predicates) {

@@ -60,11 +60,12 @@ class IsolationTest extends OnSpark {
     void onASerializableTableAnAppendStopsAStatementThatItOvertakes(String statement) throws Exception {
         String table = newTable();
         sql("ALTER TABLE " + table + " SET TBLPROPERTIES (isolation = 'serializable')");
+        String stated = statement.replace("OVERWRITE %s", "OVERWRITE %s WITH (readVersion = 'none')");
 
-        assertConflict(overtakenWhileItRuns(statement, table)::assertCommandExecuted);
+        assertConflict(overtakenWhileItRuns(stated, table)::assertCommandExecuted);
 
         assertThat(ids(table)).containsExactly(1, 3, 4, 7, 7);
-        sql(statement.formatted(table));
+        sql(stated.formatted(table));
     }
 
     /** Spark loads their sources just before they run, and then evaluates a function of VALUES on the driver. */

@@ -402,7 +402,7 @@ class UntracedRowsTest extends OnSpark {
         assertThat(number("SELECT sum(id) FROM " + table)).isEqualTo(24);
 
         appendOutside(table, 7, "d");
-        sql("INSERT OVERWRITE " + table + " VALUES (8, 'a')");
+        Jobs.runOnceItSaysThatItsRowsArePlainValues(table, () -> sql("INSERT OVERWRITE " + table + " VALUES (8, 'a')"));
         assertThat(ids(table)).containsExactly(8);
     }
 }
