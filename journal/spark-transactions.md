@@ -131,7 +131,7 @@ a1 was [lost at first](bugs/spark-staged-rows-lost-an-append.md). In b1 and b4 t
    `UPDATE` or `DELETE` that would rewrite them, but no plain upsert. They stop an `INSERT` of rows that may be there because the target lacked
    them, as after an outer or anti join, unless those are the batch of its `foreachBatch`.
 5. A frame that the program made after it collected rows of the target may rest on that read, and so may a `NOT IN (…)` list on a collected
-   column. Its statement is refused if it could undo or double a later write. Other literals are plain values. Files and other tables [may be copies](bugs/spark-staged-rows-lost-an-append.md).
+   column. Its statement is refused if it could undo or double a later write. Other literals are plain values, [but to an overwrite](spark-overwrite-rule.md). Files and other tables [may be copies](bugs/spark-staged-rows-lost-an-append.md).
 
 `readVersion` takes the place of 4 and 5, and its value `none` says that the statement's rows are plain values. A plain upsert is a `MERGE`
 with `INSERT`, without `DELETE` or `BY SOURCE`, whose source holds one version of the target. Time travel is no read of the target.

@@ -69,7 +69,6 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 The [known issues](../../README.md#known-issues) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
-- [Some stale Spark rows still pass for new ones](spark-stale-rows-that-pass-for-new.md)
 - [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
 - [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)
 - [A stale mark stopped the making of spares](stale-mark-stopped-spares.md)
@@ -233,6 +232,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A failed `stat` was taken for a lost slot](failed-stat-taken-for-absence.md)
 - [A failed micro-batch made its stream's copy count as new](spark-failed-batch-renewed-its-copy.md)
 - [A few fresh rows let a Spark overwrite from an old copy through](spark-fresh-rows-hid-an-old-copy.md)
+- [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A few plans on long partition values ended the coordinator](plans-on-long-partition-values.md)
 - [A float's own spelling missed its row at a tie](float-at-a-tie-missed-its-row.md)
 - [A follower served less than another had, after a slot in flight was lost](follower-went-behind-a-served-slot.md)

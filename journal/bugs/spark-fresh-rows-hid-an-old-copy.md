@@ -1,6 +1,6 @@
 # A few fresh rows let a Spark overwrite from an old copy through
 
-Fixed. Breaks rule 6 of [Spark's transactions](../../docs/spark.md#transactions).
+Fixed. Breaks rule 7 of [Spark's transactions](../../docs/spark.md#transactions).
 
 **Found by** reading the guard, and then shown by the test.
 
@@ -8,10 +8,10 @@ Fixed. Breaks rule 6 of [Spark's transactions](../../docs/spark.md#transactions)
 
 **Cause.** One known copy among the sources, or any read without a condition on files, ended the suspicion of all other sources.
 
-**Fix.** `Coverage` follows the fresh rows through the plan, and is kept with each copy and checkpoint. A total or a short feed vouches for nothing. A filtered read vouches for what is joined to it, but not for what is united with it.
+**First fix.** `Coverage` followed the fresh rows through the plan, and judged step by step whether they vouched for the other sources. It missed a filter by a subquery, a grouping, and a moved copy that was joined to a fresh read. Each lost the append again.
 
-**Test.** In `CopiesTest`: `someFreshRowsDoNotVouchForAMovedCopyBesideThem`, and `aFreshReadMayBeJoinedOrExtendedWithOtherRows` for the jobs that must run.
+**Fix.** By [the rule on overwrites](../spark-overwrite-rule.md), a fresh read vouches for nothing beside it.
 
-**Cost.** A job with an outdated read, which unites a filtered read with a supplier's files, needs `readVersion = none`.
+**Test.** `CopiesTest.someFreshRowsDoNotVouchForAMovedCopyBesideThem` and `OverwriteRuleTest.aMovedCopyThatIsJoinedToAFreshReadUndoesNoAppend`.
 
-**Limits.** A moved copy that is joined to a fresh read passes for a lookup table. A stream's copy counts as whole.
+**Cost.** A job with an outdated read, which combines a fresh read with a supplier's files, must repeat the old one or state a `readVersion`.

@@ -9,7 +9,7 @@ Fixed for the application's own copies. It had been listed as a limit.
 **Cause.** Files and other tables counted as plain values.
 
 **Fix.** `Copies` notes where the application writes what it has read of a table, and follows that from place to place. A statement that reads such a place is judged as collected
-rows are, against other writers' commits. A copy can also be moved, or made by pandas. So if an overwrite or a `BY SOURCE` clause takes stored rows of unknown origin, every read of the application counts.
+rows are, against other writers' commits. A copy can also be moved, or made by pandas. So every read of the application counts against an overwrite or a `BY SOURCE` clause, by [the rule on overwrites](../spark-overwrite-rule.md).
 Treating a copy as a checkpoint was dropped: a staging table that is emptied and filled again would have stopped a lone loop.
 
 A copy by time travel counts from the version that was the newest when it was read, so it can still undo a bad load on purpose. A stream's counts from the version that the stream has reached, wherever it writes.
@@ -23,6 +23,6 @@ It does not hold for a Parquet copy by another Spark application. Left to try: p
 
 **Cost.** An application that has read a table, and overwrites it after another's write from unrelated rows, must say `readVersion = none`. Time travel makes one more request.
 
-**What stays open.** Only a stated `readVersion` guards a copy that another application or program made. `CopiesTest.aCopyByAnotherProgramUndoesNoAppendUnasked` is expected to fail.
+**What stays open.** Only a stated `readVersion` guards a copy that another application or program made, and only a `serializable` table demands one. `CopiesTest.aCopyByAnotherProgramUndoesNoAppendUnasked` is expected to fail.
 Such a job has the same files, plan and log as a first load from a supplier's files. Two ways were worked out and dropped. Refusing files that are older than the target's last commit stops nearly every load of a table that has appenders.
 A mark beside the copy would be written into the user's folders after the write has returned, and would miss every copy that Spark did not make.

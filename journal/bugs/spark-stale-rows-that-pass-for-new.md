@@ -1,16 +1,18 @@
-# Some stale Spark rows still pass for new ones
+# Some stale Spark rows passed for new ones
 
 Fixed by [the transaction rule](../spark-transactions.md) for cases 2 to 8, whose twins are refused until they say `readVersion = none`. Case 1 is [guarded too](spark-staged-rows-lost-an-append.md),
 if one application does both steps. `StaleRowsTest` has all eight. Near E4 and E3.
 
-**What stays open.** Without a `readVersion`, these count as plain values, and can undo a later write:
+An overwrite from collected literals is refused by [the rule on overwrites](../spark-overwrite-rule.md), and so is its typed twin. See `OverwriteRuleTest.afterACollectNoOtherSourceUndoesAnAppend`.
 
-- Collected values that the program puts into a statement as literals, as in `INSERT OVERWRITE … VALUES` or `SET n = 8`, but for a `NOT IN` list. `CopiesTest.norDoRowsThatWentThroughLiterals` is expected to fail.
-  The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.whatCannotBeLostStopsNoOverwrite` and `aSelectStopsNoStatementWithPlainValues` require to run.
+**Limits.** Without a `readVersion`, these count as plain values, as the manual's rules say:
+
+- Collected values that the program puts into an `UPDATE`, `DELETE` or upsert as literals, as in `SET n = 8`, but for a `NOT IN` list.
+  The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.aSelectStopsNoStatementWithPlainValues` requires to run.
 - Rows that were collected by time travel, or from a feed of changes that names its end. The program has named their versions.
 
 **Second reading.** An independent model reviewer agrees that collected literals cannot be told from typed ones. But the argument does not hold for an overwrite: the other twins are refused too, and only a test demands that this one runs.
-Tried: after a collect and another writer's commit, judge `INSERT OVERWRITE … VALUES` as a frame of the same rows is judged. That kept the append, but also refused the typed overwrite of `whatCannotBeLostStopsNoOverwrite`, so it was not kept. For `SET n = 8` and time travel it holds, on the premise that plain updates and deliberate rollbacks must run.
+Tried: after a collect and another writer's commit, judge `INSERT OVERWRITE … VALUES` as a frame of the same rows is judged. That kept the append, but also refused the typed overwrite of `whatCannotBeLostStopsNoOverwrite`, so it was not kept at first. For `SET n = 8` and time travel it holds, on the premise that plain updates and deliberate rollbacks must run.
 
 What follows is how things stood before there was such a way out.
 
