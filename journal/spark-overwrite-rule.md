@@ -31,6 +31,7 @@ The guard used to ask of each statement whether its sources could hide such a co
 | `CopiesTest.aFreshReadMayBeJoinedOrExtendedWithOtherRows` | Renamed. Refused while an older copy is out of date, and runs once the job has copied again |
 | A frame that is older than the copy; a load of other rows in a job that logs its runs; the typed overwrite of `whatCannotBeLostStopsNoOverwrite` | Refused. The first and last expect that and then say `none`. The second keeps its append |
 | `INSERT OVERWRITE … VALUES` on a `serializable` table, in `IsolationTest` | Says `none`, and is still stopped by an append that overtakes it |
+| `reloads` in `verification/finds/clients/48` | Its read is repeated before any refusal, so it expects one, and that its retry passes |
 | The expected failure for literals | Passes, in `OverwriteRuleTest` |
 
 ## Costs and limits

@@ -22,7 +22,7 @@ def reloads(t):
     source = spark.read.csv("more.csv", "id long", header=True)
     def run(): mark(t); source.write.mode("overwrite").insertInto(f"ledger.{t}"); log(t)
     run(); other("append", t, "more.csv")
-    return outcome(run)
+    return outcome(run) if outcome(run) else "a read that was repeated before any refusal no longer counted"
 def loses(t):
     import pyarrow.parquet as pq
     spark.table(f"ledger.{t}").write.parquet(os.path.abspath("copy"))
