@@ -3,9 +3,14 @@ package dev.ledgerline.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.client.Actions;
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.TableClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +88,15 @@ record OddFilesIT(Cluster cluster) {
                 Files.readAllBytes(cluster.filesOf("swapped", "id = 2").getFirst()));
         assertThatThrownBy(() -> cluster.rows("TABLE swapped"))
                 .hasMessageContaining("is not the file that was committed");
+    }
+
+    @Test
+    void soDoesAFileThatFailsItsEntrysChecksum() throws IOException {
+        cluster.append("summed", "{\"id\":1}");
+        TableClient table = cluster.client.table("summed");
+        DataFile entry = table.plan(PlanRequest.ALL).toList().getFirst().withCrc32c(7L);
+        table.commit(Actions.of(List.of(entry), List.of()));
+        assertThatThrownBy(() -> cluster.rows("TABLE summed")).hasMessageContaining("it was committed with 7");
     }
 
     @Test
