@@ -217,8 +217,7 @@ public final class Relayout {
 
     private static Entry mergeRecords(
             Storage storage, RecordKind shelf, List<DatedRun> inputs, long bornSlot, Cores.Priority priority) {
-        RunRef merged =
-                Objects.requireNonNull(storage.merge(storage.openWhole(DatedRun.refs(inputs)), bornSlot, priority));
+        RunRef merged = shelf.merge(inputs, storage, storage, bornSlot, priority);
         return new Entry.RecordsRewritten(shelf, DatedRun.ids(inputs), List.of(DatedRun.of(merged, inputs)));
     }
 

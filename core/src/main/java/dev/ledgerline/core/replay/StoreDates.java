@@ -1,5 +1,8 @@
 package dev.ledgerline.core.replay;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
@@ -38,9 +41,15 @@ public record StoreDates(Store logFolder, RetentionClock clock) {
      * False if the table has been copied since, which dates every object anew. The log's first slot is never deleted. After
      * a step of the clock that a sequencer has left out, its late date shows no copy.
      */
-    public boolean reachBackTo(long timeMillis) {
-        return logFolder.storedMillis(SlotName.ofFence(0).objectName()).orElse(Long.MAX_VALUE)
-                        <= timeMillis + RESOLUTION_MILLIS
-                || clock.hasLeftStepOut();
+    private boolean reachBackTo(long timeMillis) {
+        return reachBack().test(timeMillis);
+    }
+
+    /** Answers as {@link #reachBackTo} for any number of times, with two requests at most. */
+    public LongPredicate reachBack() {
+        long firstMillis = logFolder.storedMillis(SlotName.ofFence(0).objectName()).orElse(Long.MAX_VALUE);
+        AtomicReference<@Nullable Boolean> hasLeftStepOut = new AtomicReference<>();
+        return timeMillis -> firstMillis <= timeMillis + RESOLUTION_MILLIS
+                || Boolean.TRUE.equals(hasLeftStepOut.updateAndGet(known -> known == null ? clock.hasLeftStepOut() : known));
     }
 }

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.run;
 
+import java.util.Objects;
+import java.util.Map;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Turns;
 import java.util.List;
@@ -16,6 +18,7 @@ final class MergePass {
     private final RunOutput output;
     private final Duplicates policy;
     private final IntUnaryOperator flags;
+    private final Map<RunId, RemovalDate> removalDates;
     private final int partRows;
     private final Runnable pause;
 
@@ -26,12 +29,16 @@ final class MergePass {
     private boolean hasMore;
     private volatile boolean hasFailed;
 
-    /** @param pause runs between slices of work, each a few milliseconds long */
+    /**
+     * @param removalDates as for {@link RunMerger#mergeRemovals}, and empty for other rows
+     * @param pause runs between slices of work, each a few milliseconds long
+     */
     MergePass(
             List<MaskedRun> newestFirst,
             RunOutput output,
             Duplicates policy,
             IntUnaryOperator flags,
+            Map<RunId, RemovalDate> removalDates,
             MergeSizing sizing,
             Lock turn,
             Runnable pause) {
@@ -39,6 +46,7 @@ final class MergePass {
         this.output = output;
         this.policy = policy;
         this.flags = flags;
+        this.removalDates = removalDates;
         this.partRows = sizing.partRows();
         this.turn = turn;
         this.pause = pause;
@@ -92,18 +100,44 @@ final class MergePass {
             EntryCursor entry = keys.cursor();
             plan.add(keys.source(), entry.row());
             entries.beginRow(entry.pathBytes(), 0, entry.pathLength());
-            entries.endRow(
-                    entry.size(),
-                    entry.modificationTime(),
-                    flags.applyAsInt(entry.flags()),
-                    entry.partitionDictionary(),
-                    entry.partitionId());
-            hasMore = advanceToNextPath();
+            hasMore = removalDates.isEmpty() ? endEntry(entries, entry) : endRemoval(entries, entry);
             if (entries.rows() % Layout.SEGMENT_ROWS == 0) {
                 pause.run();
             }
         }
         part.endEntries();
+    }
+
+    private boolean endRemoval(EntryWriter entries, EntryCursor entry) {
+        int rowFlags = entry.flags();
+        BytesVector partitions = entry.partitionDictionary();
+        int partition = entry.partitionId();
+        RemovalDate latest = removalDate();
+        boolean hasNext;
+        // Runs are merged by size, so their order does not tell which removal came last.
+        while ((hasNext = keys.advance()) && keys.sameAsPrevious()) {
+            RemovalDate again = removalDate();
+            latest = again.version() > latest.version() ? again : latest;
+        }
+        entries.endRow(latest.version(), latest.asModificationTime(), rowFlags, partitions, partition);
+        return hasNext;
+    }
+
+    private RemovalDate removalDate() {
+        RemovalDate own = RemovalDate.of(keys.cursor());
+        return own != null
+                ? own
+                : Objects.requireNonNull(removalDates.get(newestFirst.get(keys.source()).run().ref().id()));
+    }
+
+    private boolean endEntry(EntryWriter entries, EntryCursor entry) {
+        entries.endRow(
+                entry.size(),
+                entry.modificationTime(),
+                flags.applyAsInt(entry.flags()),
+                entry.partitionDictionary(),
+                entry.partitionId());
+        return advanceToNextPath();
     }
 
     private boolean advanceToNextPath() {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.run;
 
+import java.util.Map;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -25,6 +26,8 @@ public final class RunMerger {
 
     /** If given, the one input whose keys count. It has all the paths. */
     private @Nullable MaskedRun keySource;
+
+    private Map<RunId, RemovalDate> removalDates = Map.of();
 
     private RunMerger(
             Resources resources, long bornSlot, Duplicates policy, IntUnaryOperator flags, Use use, Priority priority) {
@@ -76,6 +79,19 @@ public final class RunMerger {
             merger.keySource = all;
             return Objects.requireNonNull(merger.pass(List.of(amended, all), target, inlineLimitBytes));
         }
+    }
+
+    /**
+     * Like {@link #merge}, for removal records. Each path gets the date of its latest removal.
+     *
+     * @param dates for each input, that of the rows which have none of their own
+     */
+    public static @Nullable RunRef mergeRemovals(
+            List<MaskedRun> inputs, Map<RunId, RemovalDate> dates, Runs target, long bornSlot, Priority priority) {
+        RunMerger merger = new RunMerger(
+                target.resources(), bornSlot, Duplicates.NEWEST_WINS, IntUnaryOperator.identity(), Use.MAINTENANCE, priority);
+        merger.removalDates = dates;
+        return merger.merge(inputs, target, 0);
     }
 
     /** Like {@link #merge}, for adds that bring rows back: each changes data, whatever it did at first. */
@@ -172,6 +188,7 @@ public final class RunMerger {
                     output,
                     policy,
                     flags,
+                    removalDates,
                     sizing,
                     resources.platform().newLock(),
                     cores::yieldToUrgent);

@@ -1,5 +1,9 @@
 package dev.ledgerline.core.vacuum;
 
+import dev.ledgerline.core.run.RemovalDate;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import java.util.function.LongPredicate;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.log.DatedRun;
@@ -48,6 +52,10 @@ final class ClaimedFiles {
     private final @Nullable String root;
     private final ImportedFiles imported;
     private final boolean hasPathsOfTokens;
+    private final LongPredicate datesReachBackTo;
+    private final LongUnaryOperator arrivalMillis;
+
+    /** When the last of the removals had reached the store. */
     private final long latestMillis;
 
     /** @param records those of the removals; none if they are no longer known */
@@ -60,14 +68,10 @@ final class ClaimedFiles {
         long removedMillis =
                 records.stream().mapToLong(DatedRun::newestMillis).max().orElse(state.timeMillis());
         // A removal reaches the store after its date if its writer stood still, or a copy brings it.
-        long arrivedMillis = table.versions()
-                .lateMillis(
-                        state,
-                        records.stream()
-                                .mapToLong(DatedRun::newestVersion)
-                                .max()
-                                .orElse(0));
-        this.latestMillis = new StoreDates(storage.store(), table.clock()).reachBackTo(removedMillis)
+        this.arrivalMillis = version -> table.versions().lateMillis(state, version);
+        long arrivedMillis = arrivalMillis.applyAsLong(records.stream().mapToLong(DatedRun::newestVersion).max().orElse(0));
+        this.datesReachBackTo = new StoreDates(storage.store(), table.clock()).reachBack();
+        this.latestMillis = datesReachBackTo.test(removedMillis)
                 ? Math.max(removedMillis, arrivedMillis) + StoreDates.RESOLUTION_MILLIS
                 : Long.MAX_VALUE;
     }
@@ -100,22 +104,28 @@ final class ClaimedFiles {
         KeyMerge entries = new KeyMerge(List.of(paths), 1 << 16);
         for (boolean more = entries.advance(); more; ) {
             Map<String, Integer> rows = new LinkedHashMap<>();
+            Map<String, RemovalDate> removals = new HashMap<>();
             for (; more && rows.size() < PATHS_AT_ONCE; more = entries.advance()) {
-                rows.put(entries.cursor().path(), entries.cursor().row());
+                String path = entries.cursor().path();
+                rows.put(path, entries.cursor().row());
+                Optional.ofNullable(RemovalDate.of(entries.cursor())).ifPresent(date -> removals.put(path, date));
             }
-            reader.accept(judge(rows));
+            reader.accept(judge(rows, removals));
         }
     }
 
-    private Batch judge(Map<String, Integer> rows) {
+    private Batch judge(Map<String, Integer> rows, Map<String, RemovalDate> removals) {
         List<String> paths = LinkedFolders.leaveOut(List.copyOf(rows.keySet()), dataFiles);
         List<Dated> stored = new ArrayList<>();
         IoClass.UPKEEP.run(() -> stored.addAll(
                 StoredFiles.among(paths, dataFiles, storage.resources().cores())));
         Map<String, Finding> findings = new HashMap<>();
         paths.forEach(path -> findings.put(path, absent()));
-        stored.forEach(file ->
-                findings.put(file.name(), file.storedMillis().orElse(0) > latestMillis ? Finding.NEWER : Finding.DEAD));
+        Map<Long, Long> arrivals = new HashMap<>();
+        for (Dated file : stored) {
+            boolean isNewer = isNewer(file.storedMillis().orElse(0), removals.get(file.name()), arrivals);
+            findings.put(file.name(), isNewer ? Finding.NEWER : Finding.DEAD);
+        }
         if (!hasPathsOfTokens) {
             return new Batch(rows, findings, stored, Map.of());
         }
@@ -123,6 +133,22 @@ final class ClaimedFiles {
         others.paths().forEach(findings::remove);
         others.unreadable().keySet().forEach(findings::remove);
         return new Batch(rows, findings, stored, others.unreadable());
+    }
+
+    /**
+     * A removal from before the table was copied cannot be compared with the store's dates, and counts as the last.
+     *
+     * @param arrivals of the versions that have been looked up
+     */
+    private boolean isNewer(long storedMillis, @Nullable RemovalDate removal, Map<Long, Long> arrivals) {
+        if (storedMillis > latestMillis) {
+            return true;
+        }
+        long surelyAfterMillis = storedMillis - StoreDates.RESOLUTION_MILLIS;
+        return removal != null
+                && removal.millis() < surelyAfterMillis
+                && datesReachBackTo.test(removal.millis())
+                && arrivals.computeIfAbsent(removal.version(), arrivalMillis::applyAsLong) < surelyAfterMillis;
     }
 
     /** The links or copies that the table keeps of those of a batch that were imported, by their rows. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.vacuum;
 
+import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.run.MaskedRun;
@@ -34,7 +35,7 @@ public final class DeadFiles implements AutoCloseable {
      * The paths of {@code expired} whose latest removal this is: those that are not live, and not in {@code others}.
      */
     public MaskedRun among(List<DatedRun> expired, Snapshot files, List<DatedRun> others) {
-        return withoutThoseIn(storage.openWhole(DatedRun.refs(expired)), files, others);
+        return withoutThoseIn(RecordKind.REMOVALS.merge(expired, storage, scratch, 0, Cores.Priority.BULK), files, others);
     }
 
     /** Those of {@code paths}, of which there is at least one, that are neither live nor in a removal record. */
@@ -55,7 +56,10 @@ public final class DeadFiles implements AutoCloseable {
     }
 
     private MaskedRun withoutThoseIn(List<MaskedRun> candidates, Snapshot files, List<DatedRun> others) {
-        RunRef all = Objects.requireNonNull(scratch.merge(candidates, 0, Cores.Priority.BULK));
+        return withoutThoseIn(Objects.requireNonNull(scratch.merge(candidates, 0, Cores.Priority.BULK)), files, others);
+    }
+
+    private MaskedRun withoutThoseIn(RunRef all, Snapshot files, List<DatedRun> others) {
         Run run = scratch.runs().open(all);
         PathSet paths = new PathSet(storage, List.of(MaskedRun.whole(run)));
         RoaringBitmap spared = new PathSet(scratch, files.openOnly(paths.liveRowsIn(files), storage))

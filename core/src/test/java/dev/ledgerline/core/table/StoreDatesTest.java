@@ -1,5 +1,9 @@
 package dev.ledgerline.core.table;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.ledgerline.api.LedgerlineException;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
@@ -149,16 +153,19 @@ class StoreDatesTest {
         assertThat(cluster.hasDataFile("file-1")).isTrue();
     }
 
-    @Test
-    @KnownBug(value = "later-removal-condemns-a-new-file", failsWith = "whether the new file is left")
-    void alsoIfAnotherPathWasRemovedAfterItWasStored() {
+    @ParameterizedTest(name = "{0} checkpoints")
+    @ValueSource(ints = {0, 1, 2})
+    void alsoIfAnotherPathWasRemovedAfterItWasStored(int checkpoints) {
         node.commit(Edit.add("other", 1));
         node.commit(Edit.remove("file-1"));
         cluster.clock.advance(Duration.ofMinutes(1));
         storeAgain("file-1");
         cluster.clock.advance(Duration.ofMinutes(1));
         node.commit(Edit.remove("other"));
-        node.table().checkpoint(false);
+        for (int i = 0; i < checkpoints; i++) {
+            node.append(1);
+            node.table().checkpoint(i > 0);
+        }
         cluster.clock.advance(LONGER);
 
         vacuum();
@@ -167,6 +174,40 @@ class StoreDatesTest {
         assertThat(cluster.hasDataFile("file-1"))
                 .as("whether the new file is left")
                 .isTrue();
+    }
+
+    @Test
+    void alsoIfTheVacuumThatClaimedItDied() {
+        node.commit(Edit.add("other", 1));
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.advance(Duration.ofMinutes(1));
+        storeAgain("file-1");
+        cluster.clock.advance(Duration.ofMinutes(1));
+        node.commit(Edit.remove("other"));
+        cluster.clock.advance(LONGER);
+        node.store.failAlways(Kind.DELETE.of("other"));
+        assertThatThrownBy(this::vacuum).isInstanceOf(LedgerlineException.class);
+        node.store.heal();
+
+        assertThat(vacuum()).isOne();
+        assertThat(cluster.hasDataFile("file-1")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPathThatWasRemovedTwiceGoesByItsLastRemoval(boolean compacts) {
+        node.commit(Edit.remove("file-1"));
+        node.table().checkpoint(false);
+        cluster.clock.advance(Duration.ofSeconds(10));
+        storeAgain("file-1");
+        node.commit(Edit.add("file-1", 1));
+        node.commit(Edit.remove("file-1"));
+        cluster.clock.advance(LONGER);
+        if (compacts) {
+            node.table().checkpoint(true);
+        }
+
+        assertThat(vacuum()).isOne();
     }
 
     @Test
