@@ -18,10 +18,21 @@ A store that confirms what it has not synced can do that, so MinIO's setting in 
 **What is left.** Reads do not wait for a milestone, since a full store must still be read. So a version that was served but never acknowledged may rest on its slot alone.
 
 **Second reading.** An independent model reviewer finds that the argument holds only if the store is the sole witness, as when every local directory is lost too.
-Left to try: each coordinator notes a table's id and last confirmed slot in `--local-dir`, and refuses a shorter log after a restart. A whole store that is set back on purpose would then need `recover`, as one folder does today.
 Reads could also wait for a milestone unless the store refuses it.
 
-**Test.** `UnfinishedCopyTest.aCommitIsMissedThoughItsCoordinatorDiedWithItsReply`, and the one after it.
-`UnfinishedCopyTest.aCommitIsMissedThoughItsMilestoneIsLostToo`, an expected failure, shows the loss of both objects.
+**The local disk as a witness.** A second version 3 was acknowledged although the coordinator's own disk had survived. Each coordinator now notes the last slot that it serves of each table in `--local-dir` (`SlotNotes`), and refuses to load a log that lacks it (`LocalMilestone`).
+A note is found by the log's location and the table's id, so a recovered, recreated or moved table has none.
+
+| Considered | Why not |
+| --- | --- |
+| Write the note before the reply, or into a mapped page | A sick local disk would stop commits |
+| Write it with the background milestone, twice a second | A thread that is woken for each slot leaves a far smaller gap, and slots that come meanwhile share a write |
+| Keep it as a cache file | An idle table's would be evicted |
+| Leave a notice in the store, which stops all coordinators | One forgotten disk would stop a store that was set back on purpose, and deleting the note would not undo that |
+
+So a coordinator that lacks the note serves the shorter log while another refuses it. The notes are not synced, so a power cut of the coordinator's own machine can take the last ones too. They cover the 8,192 tables that moved last.
+
+**Test.** `LocalMilestoneTest`, `UnfinishedCopyTest.aCommitIsMissedThoughItsCoordinatorDiedWithItsReply`, and the one after it.
+`UnfinishedCopyTest.aCommitIsMissedThoughItsMilestoneAndEveryLocalDiskAreLostToo`, an expected failure, shows what is left.
 
 **Cost.** On S3 a commit takes three round trips in place of two, and each slot costs one more PUT and a share of a delete. In a directory it is one more synced file.

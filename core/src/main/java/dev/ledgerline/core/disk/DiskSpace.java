@@ -57,6 +57,7 @@ final class DiskSpace {
     private final Map<String, CacheFile> kept = new ConcurrentHashMap<>();
     private final Map<Object, Long> bytesByOwner = new HashMap<>();
     private long spillBytes;
+    private long noteBytes;
     private long grownUncheckedBytes;
     private int spillFiles;
     private int peakFiles;
@@ -80,7 +81,7 @@ final class DiskSpace {
     }
 
     synchronized long usedBytes() {
-        return BASE_BYTES + inBlocks(peakFiles * ENTRY_BYTES) + spillBytes + cacheBytes();
+        return BASE_BYTES + inBlocks(peakFiles * ENTRY_BYTES) + noteBytes + spillBytes + cacheBytes();
     }
 
     synchronized long spillBytes() {
@@ -174,6 +175,16 @@ final class DiskSpace {
                 .summaryStatistics();
         long own = owner == null ? Math.max(0, sorts.getMax()) : bytesByOwner.getOrDefault(owner, 0L);
         return bytesByOwner.getOrDefault(UPKEEP, 0L) + sorts.getSum() - own;
+    }
+
+    /** Charges for the file of {@link SlotNotes}, which never shrinks. Returns false if there is no room. */
+    synchronized boolean growNotes(long toBytes) {
+        long extra = inBlocks(toBytes) - noteBytes;
+        if (extra > 0 && !makeRoom(extra, false)) {
+            return false;
+        }
+        noteBytes += Math.max(0, extra);
+        return true;
     }
 
     /** Charges a spill file as a cache file from now on. */

@@ -40,6 +40,7 @@ public final class LocalDisk implements AutoCloseable {
     private final FileChannel lock;
     private final DiskSpace space;
     private final boolean temporary;
+    private final @Nullable SlotNotes slotNotes;
     private final AtomicLong lastNumber = new AtomicLong();
 
     /** Files are opened again by their paths, and another process's files may have come into the directory. */
@@ -51,6 +52,7 @@ public final class LocalDisk implements AutoCloseable {
         this.directory = directory;
         this.lock = lock;
         this.space = space;
+        this.slotNotes = temporary ? null : new SlotNotes(directory, space);
     }
 
     /** Takes the directory for this process alone, and deletes the spills that an earlier one left. */
@@ -169,6 +171,11 @@ public final class LocalDisk implements AutoCloseable {
         return space.find(key);
     }
 
+    /** Null in a temporary directory, which no later process will use. */
+    public @Nullable SlotNotes slotNotes() {
+        return slotNotes;
+    }
+
     public SlowReads slowReads() {
         return space.slowReads;
     }
@@ -193,6 +200,9 @@ public final class LocalDisk implements AutoCloseable {
     @Override
     public void close() {
         if (lock.isOpen()) {
+            if (slotNotes != null) {
+                slotNotes.close();
+            }
             space.close();
             OpenFiles.closeQuietly(lock);
             OWNED.remove(directory);

@@ -394,6 +394,7 @@ public final class Head {
         }
         if (after.slot() != before.slot()) {
             movedNanos = platform.nanoTime();
+            check.localMilestone().record(after);
             Optional.ofNullable(atNextMove.getAndSet(null)).ifPresent(platform::start);
         }
         if (after.upkeep().checkpointSlot() != before.upkeep().checkpointSlot()) {
@@ -408,6 +409,7 @@ public final class Head {
 
     /** {@code next} may be a few slots behind the state that it replaces, which the next probe makes up for. */
     private boolean replace(TableState next) {
+        check.localMilestone().require(next);
         if (!watermark.makeServable(next)) {
             return false;
         }

@@ -34,6 +34,7 @@ final class LogCheck {
     private final Storage storage;
     private final Log log;
     private final History history;
+    private final LocalMilestone localMilestone;
     private volatile @Nullable SlotId lost;
     private volatile Supplier<List<Seen>> seenByOthers = List::of;
 
@@ -44,6 +45,7 @@ final class LogCheck {
         this.history = history;
         this.storage = storage;
         this.log = log;
+        this.localMilestone = new LocalMilestone(storage, log, this::lacks);
     }
 
     static SlotId lastOf(TableState state) {
@@ -148,14 +150,17 @@ final class LogCheck {
         together(this::heedLosses, this::heedMilestone);
     }
 
-    /** A log that is gone altogether gets a message of its own, from whoever would serve it. */
     private void heedMilestone() {
-        log.milestones()
-                .newest()
-                .filter(reached -> !log.holdsOrHasPassed(reached.slotId())
-                        && !log.listing().isGone()
-                        && !goesOnFrom(reached))
-                .ifPresent(reached -> require(reached.slotId()));
+        log.milestones().newest().filter(this::lacks).ifPresent(reached -> require(reached.slotId()));
+    }
+
+    /** A log that is gone altogether gets a message of its own, from whoever would serve it. */
+    private boolean lacks(Milestones.Milestone reached) {
+        return !log.holdsOrHasPassed(reached.slotId()) && !log.listing().isGone() && !goesOnFrom(reached);
+    }
+
+    LocalMilestone localMilestone() {
+        return localMilestone;
     }
 
     /** Whether the same history has got further. A slot that a root has passed may be damaged without stopping the table. */

@@ -117,6 +117,7 @@ final class TailReader {
         TableState loaded = Objects.requireNonNull(end.get());
         // A copy that no record names is read for a recovery, which looks for the files itself.
         if (log.binding().record() != null) {
+            check.localMilestone().require(loaded);
             setBack.require(loaded);
         }
         return loaded;

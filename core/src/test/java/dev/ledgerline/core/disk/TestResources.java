@@ -38,6 +38,11 @@ public final class TestResources implements AutoCloseable {
         return new TestResources(Resources.of(platform, cores, heapBytes, LocalDisk.temporary(spillCapBytes)));
     }
 
+    /** On a directory that outlasts them, as a coordinator's does. */
+    public static TestResources in(Path directory, long heapBytes, Platform platform, Cores cores) {
+        return new TestResources(Resources.of(platform, cores, heapBytes, LocalDisk.open(directory, SPILL_CAP_BYTES)));
+    }
+
     public Resources resources() {
         return resources;
     }

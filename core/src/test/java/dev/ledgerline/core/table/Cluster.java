@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -94,7 +95,16 @@ final class Cluster implements AutoCloseable {
     }
 
     private Node start(String address, boolean isFarAway) {
-        Node node = new Node(address, isFarAway);
+        return start(address, isFarAway, TestResources.create(96 << 20, 1 << 30, clock, Cores.inline()));
+    }
+
+    /** A coordinator whose local directory outlasts it. */
+    Node startIn(Path localDir, String address) {
+        return start(address, false, TestResources.in(localDir, 96 << 20, clock, Cores.inline()));
+    }
+
+    private Node start(String address, boolean isFarAway, TestResources resources) {
+        Node node = new Node(address, isFarAway, resources);
         nodes.add(node);
         return node;
     }
@@ -170,7 +180,7 @@ final class Cluster implements AutoCloseable {
 
     final class Node implements Peers {
         final FaultyStore store = Cluster.this.store.newProcess();
-        final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
+        final TestResources resources;
         final Ledger ledger;
         Link link = Delivery::arrive;
         Link feedLink = Delivery::arrive;
@@ -194,7 +204,8 @@ final class Cluster implements AutoCloseable {
 
         private final String address;
 
-        private Node(String address, boolean isFarAway) {
+        private Node(String address, boolean isFarAway, TestResources resources) {
+            this.resources = resources;
             if (isFarAway) {
                 store.moveFarAway();
             }

@@ -91,7 +91,7 @@ class UnfinishedCopyTest {
 
     @Test
     @KnownBug(value = "lost-last-commit-went-unnoticed", failsWith = "the refusal of a log without its last commit")
-    void aCommitIsMissedThoughItsMilestoneIsLostToo() {
+    void aCommitIsMissedThoughItsMilestoneAndEveryLocalDiskAreLostToo() {
         Node first = cluster.start("a");
         first.append(2);
         first.store.crash();
