@@ -1,6 +1,6 @@
 # One commit under a fast clock spoiled reads by time
 
-Fixed for reads by time and the history, at every coordinator whose clock agrees with the store's. Broke R1.
+Fixed, except for a table that was created under the fast clock. Broke R1.
 
 **Found by** an independent model tester (`verification/finds/core/07`).
 
@@ -10,7 +10,9 @@ Fixed for reads by time and the history, at every coordinator whose clock agrees
 
 **Fix.** `Versions.at` goes on past the versions that the store got by the wanted time, and over two seconds before their own dates. Between two clocks that disagreed, the reader's decides.
 
-**What is left.** A version's description and the feed of changes show the stored dates, by which streams' checkpoints tell a table from its copy. A coordinator that disagrees with the store cannot tell which is right, and goes by those dates. So does a read from before the date of a table's creation.
+**A coordinator that disagrees with the store** cannot tell which is right. It works out both answers to a read by time, and says `busy` if they differ, so the client asks another. It shows the log's dates.
+
+**What is left.** A store's date is believed only if it is no earlier than the version before. A creation has none before it, so a table that was created under a fast clock keeps its dates, and is `not_found` before them.
 
 | Considered, not built | Why not |
 | --- | --- |
@@ -18,11 +20,11 @@ Fixed for reads by time and the history, at every coordinator whose clock agrees
 | Store a second date while clocks agree | Dates would fall after the wrong one, and reads by time search them in order |
 
 **The history.** `HistoryDates` shows the store's date of a slot wherever `Versions.at` goes by it, also in Iceberg's list of snapshots. A sequencer leaves out steps of its clock, so one slot of each term tells whether the others need asking for.
-That first broke Spark's streams, which kept a date from the history and compared it with the version's description after a restart. They now keep the description's, which never changes.
+That first broke Spark's streams, which kept a date from the history and compared it with the version's description after a restart. So descriptions and the feed kept the future dates at first. Now all three show the same `time`, and a corrected one comes with `loggedTime`, which streams keep.
 
 Not tried: letting the other coordinators' clocks break a tie for one that disagrees with the store.
 
 **Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`, `theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock` and those between them,
-and `ReadStreamTest.aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore`. `aDescriptionShowsNoFutureDateAfterOneCommitUnderAFastClock` is an expected failure.
+and `ReadStreamTest.aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore`. `aTableThatWasCreatedUnderAFastClockShowsNoFutureDate` is an expected failure.
 
-**Cost.** A read by time searches the log once more, and asks for one slot's date. A history asks for one date in each term, and for all in a term that began ahead. These are cached.
+**Cost.** A read by time searches the log once more, and asks for one slot's date. A history asks for one date in each term, and for all in a term that began ahead. So does the feed. The first description in each term finds its version's slot and asks for that date. These are cached.

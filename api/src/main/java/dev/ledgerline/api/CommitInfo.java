@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     matches each row with itself
  * @param guarded whether it rests on a read of the table, as merges and restores do
  * @param effect null if it is not known, as for the commits of releases before 0.4.0
+ * @param loggedTime the date in the log, if a fast clock gave that and {@code time} corrects it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -36,7 +37,8 @@ public record CommitInfo(
         @Nullable List<String> mergeKey,
         CommitKind kind,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean guarded,
-        @Nullable CommitEffect effect) {
+        @Nullable CommitEffect effect,
+        @Nullable Instant loggedTime) {
 
     /** Releases before 0.4.0 kept only the label. */
     public CommitInfo {
@@ -53,7 +55,12 @@ public record CommitInfo(
                 : CommitKind.COMMIT;
     }
 
-    /** The same with another date. */
+    /** The date in the log, which never changes. */
+    public Instant timeAsLogged() {
+        return loggedTime == null ? time : loggedTime;
+    }
+
+    /** The same with a corrected date. */
     public CommitInfo withTime(Instant other) {
         return new CommitInfo(
                 version,
@@ -69,7 +76,8 @@ public record CommitInfo(
                 mergeKey,
                 kind,
                 guarded,
-                effect);
+                effect,
+                other.equals(timeAsLogged()) ? null : timeAsLogged());
     }
 
     /** Whether it may have taken rows out of any file: by removing that, by a deletion vector, or by putting another in its place. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param slot the log slot that runs written by a client from now on must carry
  * @param sequencer the coordinator that orders the table's commits
  * @param epochs the last epoch that each streaming application committed
+ * @param loggedTime as in {@link CommitInfo}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -50,7 +51,8 @@ public record TableInfo(
         long slot,
         String sequencer,
         int runs,
-        Map<String, Long> epochs) {
+        Map<String, Long> epochs,
+        @Nullable Instant loggedTime) {
 
     /** A create whose idempotency key begins with this makes a table whose id does too. */
     public static final String AWAITS_ROWS = "awaits-rows-";
@@ -74,7 +76,8 @@ public record TableInfo(
             long slot,
             String sequencer,
             int runs,
-            Map<String, Long> epochs) {
+            Map<String, Long> epochs,
+            @Nullable Instant loggedTime) {
         this(
                 version,
                 time,
@@ -97,7 +100,13 @@ public record TableInfo(
                 slot,
                 sequencer,
                 runs,
-                epochs);
+                epochs,
+                loggedTime);
+    }
+
+    /** The version's date in the log, which never changes. */
+    public Instant timeAsLogged() {
+        return loggedTime == null ? time : loggedTime;
     }
 
     /** Whether the table was created to be filled, and has had no commit yet. Its creator may have died. */

@@ -15,20 +15,16 @@ import org.jspecify.annotations.Nullable;
 record StreamPosition(
         long version, long timeMillis, long adds, @Nullable String nextPath) {
     static StreamPosition after(TableInfo table) {
-        return new StreamPosition(table.version(), table.time().toEpochMilli(), 0, null);
+        return new StreamPosition(table.version(), table.timeAsLogged().toEpochMilli(), 0, null);
     }
 
     static StreamPosition after(CommitInfo commit, long adds) {
         return new StreamPosition(
-                commit.version(), commit.time().toEpochMilli(), adds == commit.added() ? 0 : adds, null);
+                commit.version(), commit.timeAsLogged().toEpochMilli(), adds == commit.added() ? 0 : adds, null);
     }
 
     FileChanges.Place place() {
         return new FileChanges.Place(version, adds);
-    }
-
-    StreamPosition withTimeOf(StreamPosition other) {
-        return new StreamPosition(version, other.timeMillis, adds, nextPath);
     }
 
     StreamPosition withNextPath(@Nullable String path) {

@@ -143,16 +143,7 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
         if (!batch.files().isEmpty() || !batch.changes().isEmpty()) {
             requireSameColumns(batch.end().version());
         }
-        batch.reach(asDescribed(batch.end(), batch.start(), stop));
         latest = batch;
-    }
-
-    /** The history may correct a version's date, and only that of its description never changes. */
-    private StreamPosition asDescribed(StreamPosition position, StreamPosition... described) {
-        return position.withTimeOf(Stream.of(described)
-                .filter(known -> known.version() == position.version())
-                .findFirst()
-                .orElseGet(() -> StreamPosition.after(table.client().describe(At.version(position.version())))));
     }
 
     private void requireSameLog(Progress progress) {
@@ -168,7 +159,7 @@ final class TableStream implements MicroBatchStream, SupportsTriggerAvailableNow
                 && (reached.version() > table.client().describe().version()
                         || table.client()
                                         .describe(At.version(reached.version()))
-                                        .time()
+                                        .timeAsLogged()
                                         .toEpochMilli()
                                 != reached.timeMillis())) {
             throw new LedgerlineException(

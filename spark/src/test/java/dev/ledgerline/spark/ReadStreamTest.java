@@ -284,7 +284,7 @@ class ReadStreamTest extends OnSpark {
             }
         }
         assertThat(table.history(2L, 1).get(0).time())
-                .isBefore(table.describe(At.version(1)).time());
+                .isBefore(table.describe(At.version(1)).timeAsLogged());
 
         Offset reached = StreamOffset.UNSTARTED;
         for (int version = 1; version <= 2; version++) {

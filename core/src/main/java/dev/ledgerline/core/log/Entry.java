@@ -199,7 +199,7 @@ public sealed interface Entry {
                     mergeKey,
                     knownKind(),
                     guarded,
-                    effect == null ? null : new CommitEffect(effect.revived, effect.marked, effect.restated));
+                    effect == null ? null : new CommitEffect(effect.revived, effect.marked, effect.restated), null);
         }
     }
 

@@ -202,9 +202,14 @@ public final class Versions {
                 List.of(Instant.EPOCH, Collections.min(List.of(time, Instant.ofEpochMilli(head.timeMillis())))));
         long version = newestAt(head, bounded.toEpochMilli());
         if (version >= 0) {
-            return version < head.version() && clock.clocksAgree()
-                    ? pastDatesAhead(head, version, bounded.toEpochMilli())
-                    : version;
+            long byStore = version < head.version() ? pastDatesAhead(head, version, bounded.toEpochMilli()) : version;
+            if (byStore != version && !clock.clocksAgree()) {
+                throw LedgerlineException.busy(("As of %s, the log's dates give version %d and the store's give version %d."
+                                + " This coordinator's clock disagrees with the store's, so it cannot tell which is right."
+                                + " Set the clocks, ask another coordinator, or read by version.")
+                        .formatted(time, version, byStore));
+            }
+            return byStore;
         }
         throw kept(head).firstSlot() > head.createdSlot()
                 ? gone("The table as of " + time, head)

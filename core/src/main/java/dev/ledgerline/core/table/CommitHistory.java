@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import java.util.stream.IntStream;
 import dev.ledgerline.api.CommitEffect;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
@@ -43,7 +44,7 @@ final class CommitHistory {
         List<CommitView> found = new ArrayList<>();
         AtomicLong bytes = new AtomicLong();
         TableDefinition atFirst = columnsAt(head, first);
-        table.versions().forEachWhile(head, first - 1, Math.min(last, head.version()), commit -> {
+        List<CommitInfo> dated = HistoryDates.readWhile(table.storage(), table.versions(), head, first - 1, Math.min(last, head.version()), commit -> {
             Change change = commit.change();
             TableDefinition columns =
                     found.isEmpty() ? atFirst : found.get(found.size() - 1).definition();
@@ -54,7 +55,7 @@ final class CommitHistory {
             found.add(new CommitView(commit.info(), columns, open(change.adds()), open(change.removes())));
             return bytes.addAndGet(VIEW_BYTES + commit.change().inlineBytes()) < COMMITS_AT_ONCE_BYTES;
         });
-        return found;
+        return IntStream.range(0, found.size()).mapToObj(i -> found.get(i).with(dated.get(i))).toList();
     }
 
     void requireFollowable(TableState head, long version) {
@@ -112,7 +113,7 @@ final class CommitHistory {
         Instant time =
                 Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
         return new CommitInfo(
-                0, time, "create", null, null, 0, 0, false, 0, 0, null, CommitKind.CREATE, false, CommitEffect.NONE);
+                0, time, "create", null, null, 0, 0, false, 0, 0, null, CommitKind.CREATE, false, CommitEffect.NONE, null);
     }
 
     private List<Run> open(List<RunRef> refs) {

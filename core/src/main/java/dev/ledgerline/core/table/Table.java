@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.replay.HistoryDates;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
@@ -138,9 +139,10 @@ public final class Table {
     }
 
     private static TableInfo infoOf(TableLog table, TableState head, TableState state) {
+        long millis = HistoryDates.of(table.storage(), table.versions(), head, state);
         return new TableInfo(
                 state.version(),
-                Instant.ofEpochMilli(state.timeMillis()),
+                Instant.ofEpochMilli(millis),
                 state.files().liveFiles(),
                 state.removalRecords(table.clock().earliestMillis()),
                 state.upkeep().checkpointVersion(),
@@ -151,7 +153,8 @@ public final class Table {
                 head.slot(),
                 head.sequencerAddress(),
                 state.files().runs().size(),
-                state.epochNumbers());
+                state.epochNumbers(),
+ millis == state.timeMillis() ? null : Instant.ofEpochMilli(state.timeMillis()));
     }
 
     /** Counts the files here, and has the rest from the sequencer if that answers. */

@@ -1,5 +1,10 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.CommitInfo;
+import java.util.Set;
+import java.util.Map;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -202,16 +207,62 @@ class WrongClockTest {
 
         Table table = cluster.start().table();
         assertThat(table.history(Long.MAX_VALUE, 1).get(0).time())
-                .isEqualTo(table.describe(At.newest()).time());
+                .isEqualTo(table.describe(At.newest()).time())
+                .isEqualTo(table.describe(At.newest()).timeAsLogged());
     }
 
     @Test
-    @KnownBug(value = "fast-clock-spoiled-reads-by-time", failsWith = "the date of a version under a right clock")
     void aDescriptionShowsNoFutureDateAfterOneCommitUnderAFastClock() {
         commitAfterOneUnderAFastClock();
 
         assertThat(node.table().describe(At.newest()).time())
                 .as("the date of a version under a right clock")
+                .isBeforeOrEqualTo(Instant.ofEpochMilli(cluster.clock.nowMillis()));
+    }
+
+    @ParameterizedTest(name = "after {0} days")
+    @ValueSource(ints = {0, 31})
+    void theHistoryTheFeedAndDescriptionsShowTheSameDates(int days) {
+        Table made = node.table();
+        made.alter(new TableChange(List.of(), MONTH.multipliedBy(3)), CommitOptions.NONE);
+        cluster.model.apply(new Edit(Map.of(), Set.of()));
+        commitAfterOneUnderAFastClock();
+        cluster.clock.advance(Duration.ofDays(days));
+        Table table = cluster.start().table();
+
+        List<CommitInfo> history = table.history(Long.MAX_VALUE, 10);
+
+        assertThat(history).filteredOn(commit -> commit.loggedTime() != null).hasSize(2);
+        for (CommitInfo commit : history) {
+            TableInfo described = table.describe(At.version(commit.version()));
+            assertThat(table.commitAt(commit.version()).info()).isEqualTo(commit);
+            assertThat(described.time()).isEqualTo(commit.time());
+            assertThat(described.loggedTime()).isEqualTo(commit.loggedTime());
+        }
+    }
+
+    @Test
+    void aCoordinatorWithTheFastClockReadsByTimeOnlyWhereAllDatesAgree() {
+        Instant before = Instant.ofEpochMilli(cluster.clock.nowMillis()).plusSeconds(30);
+        cluster.clock.advance(Duration.ofMinutes(1));
+        commitAfterOneUnderAFastClock();
+        At after = At.timestamp(Instant.ofEpochMilli(cluster.clock.nowMillis()));
+        cluster.clock.setWrongBy(MONTH);
+        Table fast = cluster.start().table();
+
+        assertRefused(ErrorCode.BUSY, () -> fast.describe(after)).hasMessageContaining("clock");
+        assertThat(fast.describe(At.timestamp(before)).version()).isOne();
+    }
+
+    @Test
+    @KnownBug(value = "fast-clock-spoiled-reads-by-time", failsWith = "the date of a table's creation")
+    void aTableThatWasCreatedUnderAFastClockShowsNoFutureDate() {
+        cluster.clock.setWrongBy(MONTH);
+        cluster.start().ledger.create("early", Cluster.DEFINITION);
+        cluster.clock.setWrongBy(Duration.ZERO);
+
+        assertThat(cluster.start().ledger.table("early").describe(At.newest()).time())
+                .as("the date of a table's creation")
                 .isBeforeOrEqualTo(Instant.ofEpochMilli(cluster.clock.nowMillis()));
     }
 
