@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.LongVector;
@@ -71,6 +72,16 @@ public final class LastingKeys {
             return new DatedRun(
                     Objects.requireNonNull(writer.finish()), 1, NEVER, lost.newestVersion(), lost.newestSlot());
         }
+    }
+
+    /** Whether the run stands for keys that were lost. */
+    public static boolean tellsOfLoss(Storage storage, DatedRun keys) {
+        if (!include(keys)) {
+            return false;
+        }
+        EntryCursor last = storage.runs().open(keys.ref()).entries();
+        last.seek(keys.ref().rows() - 1);
+        return last.path().equals(LOST);
     }
 
     private static void copyUndated(RowBatch rows, RowBatch into) {

@@ -1,5 +1,8 @@
 package dev.ledgerline.core.table;
 
+import java.util.stream.IntStream;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -39,7 +42,8 @@ record LateMigration(Store root, Catalog catalog, UnnamedLogs logs) {
             if (end == null
                     || !end.exists()
                     || !wasCreatedHere(name, end, markedMillis)
-                    || liesBesideItsOriginal(name, end)) {
+                    || !isWholeVersion(name, end)
+ || liesBesideItsOriginal(name, end)) {
                 return false;
             }
             catalog.publish(null, CatalogRecord.inPlace(name, end.id()));
@@ -58,6 +62,17 @@ record LateMigration(Store root, Catalog catalog, UnnamedLogs logs) {
         return createdMillis >= markedMillis
                 && Math.abs(arrivalMillis(placement.logFolder(root), log.nameOf(end.createdSlot())) - createdMillis)
                         <= LONGEST_WRITE_MILLIS;
+    }
+
+    /** An import has one commit, so what lacks that or its runs is under way, or half a copy. */
+    private boolean isWholeVersion(String name, TableState end) {
+        Runs runs = logs.open(name, Placement.inPlace(name)).storage().runs();
+        try {
+            end.layout().runs().map(runs::open).forEach(run -> IntStream.range(0, run.partCount()).forEach(run::part));
+        } catch (CorruptException absent) {
+            return false;
+        }
+        return end.version() > 0;
     }
 
     private boolean liesBesideItsOriginal(String name, TableState end) {

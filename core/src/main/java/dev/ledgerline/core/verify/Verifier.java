@@ -1,5 +1,6 @@
 package dev.ledgerline.core.verify;
 
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionDigest;
@@ -93,6 +94,12 @@ public final class Verifier {
 
     private VerifyReport run(TableState head, long startSlot) {
         found.layout(head.layout());
+        found.check(() -> {
+            if (head.layout().keys().stream().anyMatch(keys -> LastingKeys.tellsOfLoss(storage, keys))) {
+                found.report("The store has lost old idempotency keys of this table. No file is affected, but a keyed"
+                        + " write that states neither a position nor its age gets `corrupt`. Ledgerline's clients state them.");
+            }
+        });
         ClaimCopies copies = new ClaimCopies(storage);
         head.layout()
                 .claims()

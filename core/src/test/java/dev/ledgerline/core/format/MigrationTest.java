@@ -231,7 +231,6 @@ public class MigrationTest {
     }
 
     @Test
-    @KnownBug(value = "copy-of-a-new-old-table", failsWith = "the tables beside half a copy")
     void norIsOneWhoseOriginalIsElsewhere() {
         copyHalfOfANewTable();
         removeFolder("plain");
