@@ -12,6 +12,8 @@ Fixed.
 
 **Their growth** is no bug that can be fixed: a write that is remembered for good needs its row. The rows lie in stored runs, which are compacted and read through the bounded cache.
 
+**`verify` passed such a table** once the lost run had expired, since the row that stands for it is sound. It now reports that row (`OneOutcomeTest.orElseNoCopyThatTheyMayHaveKnownIsLetIn`), and does so for good, as the refusals last for good.
+
 **Test.** `OneOutcomeTest.theLossOfKeysThatAreKeptForGoodStopsNoLaterMerge`.
 
 **Cost.** None.

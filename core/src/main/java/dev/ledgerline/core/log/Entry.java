@@ -199,7 +199,8 @@ public sealed interface Entry {
                     mergeKey,
                     knownKind(),
                     guarded,
-                    effect == null ? null : new CommitEffect(effect.revived, effect.marked, effect.restated), null);
+                    effect == null ? null : new CommitEffect(effect.revived, effect.marked, effect.restated),
+                    null);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.log;
 
-import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;

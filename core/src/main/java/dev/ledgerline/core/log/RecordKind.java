@@ -1,17 +1,17 @@
 package dev.ledgerline.core.log;
 
-import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.run.RunMerger;
-import dev.ledgerline.core.run.RemovalDate;
-import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.RunRef;
-import java.util.Objects;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RemovalDate;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunMerger;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.snapshot.Storage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The kinds of records that are kept in runs of their own, where no plan reads them. */
 public enum RecordKind {

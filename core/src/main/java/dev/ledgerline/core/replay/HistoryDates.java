@@ -1,9 +1,8 @@
 package dev.ledgerline.core.replay;
 
-import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.ErrorCode;
-import java.util.function.Predicate;
 import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.memory.Cache;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Gives histories, feeds and descriptions the dates by which {@link Versions#at} finds its versions. A sequencer leaves out steps of
@@ -58,7 +58,12 @@ public final class HistoryDates {
 
     /** The same for those that {@code reader} is handed, until it returns false. */
     public static List<CommitInfo> readWhile(
-            Storage storage, Versions versions, TableState head, long after, long last, Predicate<Entry.Commit> reader) {
+            Storage storage,
+            Versions versions,
+            TableState head,
+            long after,
+            long last,
+            Predicate<Entry.Commit> reader) {
         return new HistoryDates(storage, versions, head).read(after, last, 0, reader);
     }
 
@@ -95,10 +100,15 @@ public final class HistoryDates {
 
     /** A description needs only a checkpoint, so it does without a slot that is gone. */
     private long readDateOf(TableState state) {
-        long earliestSlot = state.upkeep().checkpointVersion() < state.version() ? state.upkeep().checkpointSlot() : 0;
+        long earliestSlot = state.upkeep().checkpointVersion() < state.version()
+                ? state.upkeep().checkpointSlot()
+                : 0;
         try {
-            CommitInfo commit = read(state.version() - 1, state.version(), earliestSlot, any -> true).get(0);
-            return commit.loggedTime() == null ? state.timeMillis() : commit.time().toEpochMilli();
+            CommitInfo commit = read(state.version() - 1, state.version(), earliestSlot, any -> true)
+                    .get(0);
+            return commit.loggedTime() == null
+                    ? state.timeMillis()
+                    : commit.time().toEpochMilli();
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.CORRUPT && e.code() != ErrorCode.VERSION_EXPIRED) {
                 throw e;

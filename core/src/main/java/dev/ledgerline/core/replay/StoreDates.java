@@ -1,15 +1,15 @@
 package dev.ledgerline.core.replay;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongPredicate;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** When things reached the store, by its own dates. A commit's date is earlier if its writer stood still. Thread-safe. */
 public record StoreDates(Store logFolder, RetentionClock clock) {
@@ -47,9 +47,11 @@ public record StoreDates(Store logFolder, RetentionClock clock) {
 
     /** Answers as {@link #reachBackTo} for any number of times, with two requests at most. */
     public LongPredicate reachBack() {
-        long firstMillis = logFolder.storedMillis(SlotName.ofFence(0).objectName()).orElse(Long.MAX_VALUE);
+        long firstMillis =
+                logFolder.storedMillis(SlotName.ofFence(0).objectName()).orElse(Long.MAX_VALUE);
         AtomicReference<@Nullable Boolean> hasLeftStepOut = new AtomicReference<>();
         return timeMillis -> firstMillis <= timeMillis + RESOLUTION_MILLIS
-                || Boolean.TRUE.equals(hasLeftStepOut.updateAndGet(known -> known == null ? clock.hasLeftStepOut() : known));
+                || Boolean.TRUE.equals(
+                        hasLeftStepOut.updateAndGet(known -> known == null ? clock.hasLeftStepOut() : known));
     }
 }

@@ -204,10 +204,11 @@ public final class Versions {
         if (version >= 0) {
             long byStore = version < head.version() ? pastDatesAhead(head, version, bounded.toEpochMilli()) : version;
             if (byStore != version && !clock.clocksAgree()) {
-                throw LedgerlineException.busy(("As of %s, the log's dates give version %d and the store's give version %d."
-                                + " This coordinator's clock disagrees with the store's, so it cannot tell which is right."
-                                + " Set the clocks, ask another coordinator, or read by version.")
-                        .formatted(time, version, byStore));
+                throw LedgerlineException.busy(
+                        ("As of %s, the log's dates give version %d and the store's give version %d."
+                                        + " This coordinator's clock disagrees with the store's, so it cannot tell which is right."
+                                        + " Set the clocks, ask another coordinator, or read by version.")
+                                .formatted(time, version, byStore));
             }
             return byStore;
         }

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.run;
 
-import java.util.Objects;
-import java.util.Map;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Turns;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +127,8 @@ final class MergePass {
         RemovalDate own = RemovalDate.of(keys.cursor());
         return own != null
                 ? own
-                : Objects.requireNonNull(removalDates.get(newestFirst.get(keys.source()).run().ref().id()));
+                : Objects.requireNonNull(removalDates.get(
+                        newestFirst.get(keys.source()).run().ref().id()));
     }
 
     private boolean endEntry(EntryWriter entries, EntryCursor entry) {

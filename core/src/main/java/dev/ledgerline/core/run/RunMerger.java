@@ -1,6 +1,5 @@
 package dev.ledgerline.core.run;
 
-import java.util.Map;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -10,6 +9,7 @@ import dev.ledgerline.core.runtime.Cores.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +89,12 @@ public final class RunMerger {
     public static @Nullable RunRef mergeRemovals(
             List<MaskedRun> inputs, Map<RunId, RemovalDate> dates, Runs target, long bornSlot, Priority priority) {
         RunMerger merger = new RunMerger(
-                target.resources(), bornSlot, Duplicates.NEWEST_WINS, IntUnaryOperator.identity(), Use.MAINTENANCE, priority);
+                target.resources(),
+                bornSlot,
+                Duplicates.NEWEST_WINS,
+                IntUnaryOperator.identity(),
+                Use.MAINTENANCE,
+                priority);
         merger.removalDates = dates;
         return merger.merge(inputs, target, 0);
     }

@@ -42,7 +42,9 @@ final class LocalMilestone {
 
     /** For a state that has been loaded, and is yet to be served. */
     void require(TableState loaded) {
-        SlotNotes.Note note = notes == null || !isNamed(loaded) ? null : notes.find(keyOf(loaded)).orElse(null);
+        SlotNotes.Note note = notes == null || !isNamed(loaded)
+                ? null
+                : notes.find(keyOf(loaded)).orElse(null);
         if (notes == null || note == null) {
             return;
         }

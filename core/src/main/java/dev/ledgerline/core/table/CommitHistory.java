@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import java.util.stream.IntStream;
 import dev.ledgerline.api.CommitEffect;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Reads a table's past commits out of its log. Thread-safe. */
 final class CommitHistory {
@@ -44,18 +44,22 @@ final class CommitHistory {
         List<CommitView> found = new ArrayList<>();
         AtomicLong bytes = new AtomicLong();
         TableDefinition atFirst = columnsAt(head, first);
-        List<CommitInfo> dated = HistoryDates.readWhile(table.storage(), table.versions(), head, first - 1, Math.min(last, head.version()), commit -> {
-            Change change = commit.change();
-            TableDefinition columns =
-                    found.isEmpty() ? atFirst : found.get(found.size() - 1).definition();
-            if (commit.definition() != null && head.hasChangedColumnsSince(first)) {
-                columns = commit.definition();
-                bytes.addAndGet(DefinitionSize.of(columns));
-            }
-            found.add(new CommitView(commit.info(), columns, open(change.adds()), open(change.removes())));
-            return bytes.addAndGet(VIEW_BYTES + commit.change().inlineBytes()) < COMMITS_AT_ONCE_BYTES;
-        });
-        return IntStream.range(0, found.size()).mapToObj(i -> found.get(i).with(dated.get(i))).toList();
+        List<CommitInfo> dated = HistoryDates.readWhile(
+                table.storage(), table.versions(), head, first - 1, Math.min(last, head.version()), commit -> {
+                    Change change = commit.change();
+                    TableDefinition columns = found.isEmpty()
+                            ? atFirst
+                            : found.get(found.size() - 1).definition();
+                    if (commit.definition() != null && head.hasChangedColumnsSince(first)) {
+                        columns = commit.definition();
+                        bytes.addAndGet(DefinitionSize.of(columns));
+                    }
+                    found.add(new CommitView(commit.info(), columns, open(change.adds()), open(change.removes())));
+                    return bytes.addAndGet(VIEW_BYTES + commit.change().inlineBytes()) < COMMITS_AT_ONCE_BYTES;
+                });
+        return IntStream.range(0, found.size())
+                .mapToObj(i -> found.get(i).with(dated.get(i)))
+                .toList();
     }
 
     void requireFollowable(TableState head, long version) {
@@ -113,7 +117,21 @@ final class CommitHistory {
         Instant time =
                 Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
         return new CommitInfo(
-                0, time, "create", null, null, 0, 0, false, 0, 0, null, CommitKind.CREATE, false, CommitEffect.NONE, null);
+                0,
+                time,
+                "create",
+                null,
+                null,
+                0,
+                0,
+                false,
+                0,
+                0,
+                null,
+                CommitKind.CREATE,
+                false,
+                CommitEffect.NONE,
+                null);
     }
 
     private List<Run> open(List<RunRef> refs) {

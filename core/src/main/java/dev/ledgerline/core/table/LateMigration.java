@@ -1,15 +1,14 @@
 package dev.ledgerline.core.table;
 
-import java.util.stream.IntStream;
-import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +43,7 @@ record LateMigration(Store root, Catalog catalog, UnnamedLogs logs) {
                     || !end.exists()
                     || !wasCreatedHere(name, end, markedMillis)
                     || !isWholeVersion(name, end)
- || liesBesideItsOriginal(name, end)) {
+                    || liesBesideItsOriginal(name, end)) {
                 return false;
             }
             catalog.publish(null, CatalogRecord.inPlace(name, end.id()));
@@ -68,7 +68,8 @@ record LateMigration(Store root, Catalog catalog, UnnamedLogs logs) {
     private boolean isWholeVersion(String name, TableState end) {
         Runs runs = logs.open(name, Placement.inPlace(name)).storage().runs();
         try {
-            end.layout().runs().map(runs::open).forEach(run -> IntStream.range(0, run.partCount()).forEach(run::part));
+            end.layout().runs().map(runs::open).forEach(run -> IntStream.range(0, run.partCount())
+                    .forEach(run::part));
         } catch (CorruptException absent) {
             return false;
         }

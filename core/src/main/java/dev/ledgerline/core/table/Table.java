@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.replay.HistoryDates;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
@@ -25,6 +24,7 @@ import dev.ledgerline.core.keyset.KeySetBuilder;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
+import dev.ledgerline.core.replay.HistoryDates;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -154,7 +154,7 @@ public final class Table {
                 head.sequencerAddress(),
                 state.files().runs().size(),
                 state.epochNumbers(),
- millis == state.timeMillis() ? null : Instant.ofEpochMilli(state.timeMillis()));
+                millis == state.timeMillis() ? null : Instant.ofEpochMilli(state.timeMillis()));
     }
 
     /** Counts the files here, and has the rest from the sequencer if that answers. */

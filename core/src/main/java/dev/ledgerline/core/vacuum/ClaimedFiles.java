@@ -1,15 +1,12 @@
 package dev.ledgerline.core.vacuum;
 
-import dev.ledgerline.core.run.RemovalDate;
-import java.util.Optional;
-import java.util.function.LongUnaryOperator;
-import java.util.function.LongPredicate;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.replay.StoreDates;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RemovalDate;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.snapshot.Storage;
@@ -25,7 +22,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +69,8 @@ final class ClaimedFiles {
                 records.stream().mapToLong(DatedRun::newestMillis).max().orElse(state.timeMillis());
         // A removal reaches the store after its date if its writer stood still, or a copy brings it.
         this.arrivalMillis = version -> table.versions().lateMillis(state, version);
-        long arrivedMillis = arrivalMillis.applyAsLong(records.stream().mapToLong(DatedRun::newestVersion).max().orElse(0));
+        long arrivedMillis = arrivalMillis.applyAsLong(
+                records.stream().mapToLong(DatedRun::newestVersion).max().orElse(0));
         this.datesReachBackTo = new StoreDates(storage.store(), table.clock()).reachBack();
         this.latestMillis = datesReachBackTo.test(removedMillis)
                 ? Math.max(removedMillis, arrivedMillis) + StoreDates.RESOLUTION_MILLIS

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.vacuum;
 
-import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.RecordKind;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowMask;
 import dev.ledgerline.core.run.Run;
@@ -35,7 +35,8 @@ public final class DeadFiles implements AutoCloseable {
      * The paths of {@code expired} whose latest removal this is: those that are not live, and not in {@code others}.
      */
     public MaskedRun among(List<DatedRun> expired, Snapshot files, List<DatedRun> others) {
-        return withoutThoseIn(RecordKind.REMOVALS.merge(expired, storage, scratch, 0, Cores.Priority.BULK), files, others);
+        return withoutThoseIn(
+                RecordKind.REMOVALS.merge(expired, storage, scratch, 0, Cores.Priority.BULK), files, others);
     }
 
     /** Those of {@code paths}, of which there is at least one, that are neither live nor in a removal record. */

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.verify;
 
-import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.action.ActionDigest;
@@ -8,6 +7,7 @@ import dev.ledgerline.core.action.RowSteps;
 import dev.ledgerline.core.commit.ClaimCopies;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.disk.SpillOverlay;
+import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.replay.History;
@@ -96,8 +96,9 @@ public final class Verifier {
         found.layout(head.layout());
         found.check(() -> {
             if (head.layout().keys().stream().anyMatch(keys -> LastingKeys.tellsOfLoss(storage, keys))) {
-                found.report("The store has lost old idempotency keys of this table. No file is affected, but a keyed"
-                        + " write that states neither a position nor its age gets `corrupt`. Ledgerline's clients state them.");
+                found.report(
+                        "The store has lost old idempotency keys of this table. No file is affected, but a keyed"
+                                + " write that states neither a position nor its age gets `corrupt`. Ledgerline's clients state them.");
             }
         });
         ClaimCopies copies = new ClaimCopies(storage);

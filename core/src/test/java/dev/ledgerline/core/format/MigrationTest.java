@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -236,6 +235,16 @@ public class MigrationTest {
         removeFolder("plain");
 
         assertThat(start().tables()).as("the tables beside half a copy").containsExactly("reused");
+    }
+
+    @Test
+    void norIsOneThatLacksItsRuns() {
+        arriveAfterTheMigration(100);
+        List<String> runs = store.objects().list("plain/_ledgerline/runs/", "", 100);
+        assertThat(runs).isNotEmpty();
+        store.objects().delete(runs);
+
+        assertThat(start().tables()).containsExactly("reused");
     }
 
     private void copyHalfOfANewTable() {

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -24,6 +23,7 @@ import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

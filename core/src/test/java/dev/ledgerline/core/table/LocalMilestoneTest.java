@@ -1,12 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.table.Model.Edit;
-import dev.ledgerline.api.CommitOptions;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.table.Cluster.Node;
+import dev.ledgerline.core.table.Model.Edit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -52,7 +52,8 @@ class LocalMilestoneTest {
     }
 
     private static void assertStopped(Node node) {
-        assertRefused(ErrorCode.CORRUPT, node::version).hasMessageContainingAll("version 2", "ledgerline-slots", "recover");
+        assertRefused(ErrorCode.CORRUPT, node::version)
+                .hasMessageContainingAll("version 2", "ledgerline-slots", "recover");
         assertRefused(ErrorCode.CORRUPT, () -> node.send(Edit.add("second", 1), CommitOptions.NONE));
     }
 

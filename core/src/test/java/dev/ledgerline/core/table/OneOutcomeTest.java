@@ -195,6 +195,8 @@ class OneOutcomeTest {
                 .hasMessageContaining("Ledgerline-Position");
         assertThat(later.send(Edit.add("b", 1), CommitOptions.NONE.withIdempotencyKey("dated")))
                 .isEqualTo(cluster.model.version() + 1);
+        assertThat(later.table().verify().problems())
+                .anyMatch(problem -> problem.contains("lost old idempotency keys"));
     }
 
     private void loseRunsOfKeys() {

@@ -1,17 +1,14 @@
 package dev.ledgerline.core.table;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.ledgerline.api.LedgerlineException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -22,6 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the dates that a store gives its objects protect, and what they cannot. */
 class StoreDatesTest {

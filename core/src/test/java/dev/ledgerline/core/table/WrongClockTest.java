@@ -1,24 +1,24 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.api.CommitInfo;
-import java.util.Set;
-import java.util.Map;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
