@@ -78,7 +78,6 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
 - [A path that format 1 vacuumed can be added without its file](path-vacuumed-in-format-1.md)
-- [A copy of a table that an old command is just creating is served](copy-of-a-new-old-table.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
 - [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
@@ -96,7 +95,6 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
 - [A backup beside Delta's vacuum missed the spares](backup-missed-the-spares.md)
 - [A restore brought back a lost imported file](restore-revived-a-lost-imported-file.md)
-- [A later removal of another path makes vacuum delete a new file under a dead name](later-removal-condemns-a-new-file.md)
 - [An unreadable spill is called a defect](unreadable-spill-is-called-a-defect.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
@@ -139,7 +137,6 @@ None of these has a test. They come on top of the known issues that have no link
 | Memory | A huge restore may overflow a heap of 256 MiB. Three restores of 4M in 60M files held | Read |
 | Cache | A coordinator does not read a data file again if its local disk damages a block that has just arrived | Read |
 | Vacuum | A Spark task that is paused for a day can leave files that vacuum never takes. A killed import leaves its links and copies | Read |
-| Commits | `verify` does not report that lasting keys were lost beyond repair | Seen |
 | Log | Under a clock that skipped hours, a coordinator stopped unasked, nine idle merges outlived their hour, and a sound table's run was logged as missing | Seen once each |
 | Vacuum | On versioned MinIO, the dead file `U+FFFD/z` was reported as deleted, and stayed. Names that end in `__XLDIR__` stay too | Seen |
 | Backup | A path of 1,009 bytes was backed up to S3, but was too long to recover there. A committed `.ledgerline-tmp-1` fails a backup to S3 | Seen once |
@@ -408,6 +405,8 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [The Java client's feed gave up although it made progress](feed-gave-up-despite-progress.md)
 - [The last coordinator refused its clients](survivor-refused-its-clients.md)
 - [The last coordinator waited too long for two frozen ones](last-coordinator-waited-too-long.md)
+- [A copy of a table that an old command was just creating was served](copy-of-a-new-old-table.md)
+- [A later removal of another path made vacuum delete a new file under a dead name](later-removal-condemns-a-new-file.md)
 - [The loss of old keys stopped every merge](lost-lasting-keys-stopped-merges.md)
 - [The repeat of a landed Iceberg append was told that nothing was written](iceberg-repeat-taken-for-a-rollback.md)
 - [The upgrade steps did not say that an earlier release's `backup` stops working](old-commands-stop-at-the-upgrade.md)

@@ -9,10 +9,13 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.SimulatedCrash;
@@ -238,13 +241,18 @@ public class MigrationTest {
     }
 
     @Test
-    void norIsOneThatLacksItsRuns() {
-        arriveAfterTheMigration(100);
-        List<String> runs = store.objects().list("plain/_ledgerline/runs/", "", 100);
-        assertThat(runs).isNotEmpty();
-        store.objects().delete(runs);
+    void norIsOneUntilItHasItsRuns() {
+        Path release = Path.of("src/test/resources/releases/307fced9.zip");
+        store = new FaultyStore(SampleTable.unzip(release));
+        MemoryStore whole = SampleTable.unzip(release);
+        arriveAfterTheMigration("t", whole, 100);
+        List<String> parts = whole.list("t/_ledgerline/runs/", "", 100);
+        store.objects().delete(parts);
 
-        assertThat(start().tables()).containsExactly("reused");
+        assertThat(start().tables()).isEmpty();
+
+        parts.forEach(name -> store.create(name, ByteBuffer.wrap(whole.read(name))));
+        assertThat(start().tables()).containsExactly("t");
     }
 
     private void copyHalfOfANewTable() {
@@ -259,14 +267,18 @@ public class MigrationTest {
 
     /** Stores the table {@code plain} anew, so long after the date at which its log says that it was created. */
     private void arriveAfterTheMigration(long delayMillis) {
-        long createdMillis =
-                start().table("plain").describe(At.version(0)).time().toEpochMilli();
-        removeFolder("plain");
+        arriveAfterTheMigration("plain", oldStore(), delayMillis);
+    }
+
+    private void arriveAfterTheMigration(String table, MemoryStore imported, long delayMillis) {
+        TableLog old =
+                TableLog.open(store, Binding.unpublished(table, Placement.inPlace(table)), resources.resources());
+        long createdMillis = old.log().require(old.current().createdSlot()).timeMillis();
+        removeFolder(table);
         store.setClock(() -> createdMillis - 60_000);
         start().migrate();
         store.setClock(() -> createdMillis + delayMillis);
-        MemoryStore imported = oldStore();
-        imported.list("plain/", "", 100).forEach(name -> store.create(name, ByteBuffer.wrap(imported.read(name))));
+        imported.list(table + "/", "", 1000).forEach(name -> store.create(name, ByteBuffer.wrap(imported.read(name))));
     }
 
     @Test
