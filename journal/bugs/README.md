@@ -138,7 +138,7 @@ None of these has a test. They come on top of the known issues that have no link
 | Cache | A coordinator does not read a data file again if its local disk damages a block that has just arrived | Read |
 | Vacuum | A Spark task that is paused for a day can leave files that vacuum never takes. A killed import leaves its links and copies | Read |
 | Log | Under a clock that skipped hours, a coordinator stopped unasked, nine idle merges outlived their hour, and a sound table's run was logged as missing | Seen once each |
-| Vacuum | On versioned MinIO, the dead file `U+FFFD/z` was reported as deleted, and stayed. Names that end in `__XLDIR__` stay too | Seen |
+| Vacuum | Of 16 or more dead files in one folder, those that [MinIO leaves out of listings](minio-listings-hid-dead-files.md) would count as absent, and stay | By reading |
 | Backup | A path of 1,009 bytes was backed up to S3, but was too long to recover there. A committed `.ledgerline-tmp-1` fails a backup to S3 | Seen once |
 | Backup | `--discard` refuses the right id if the catalog's record has none | Read |
 | Security | A chain that ends with two authorities is refused. The line `write TOKEN#note` revokes that token | Seen once; read |
@@ -407,6 +407,7 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [The last coordinator waited too long for two frozen ones](last-coordinator-waited-too-long.md)
 - [A copy of a table that an old command was just creating was served](copy-of-a-new-old-table.md)
 - [A later removal of another path made vacuum delete a new file under a dead name](later-removal-condemns-a-new-file.md)
+- [Vacuum reported files as deleted that MinIO's listing had left out](minio-listings-hid-dead-files.md)
 - [The loss of old keys stopped every merge](lost-lasting-keys-stopped-merges.md)
 - [The repeat of a landed Iceberg append was told that nothing was written](iceberg-repeat-taken-for-a-rollback.md)
 - [The upgrade steps did not say that an earlier release's `backup` stops working](old-commands-stop-at-the-upgrade.md)

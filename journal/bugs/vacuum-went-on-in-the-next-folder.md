@@ -21,9 +21,19 @@ a table that was dropped, removed, created again and loaded with the same file n
 
 **It came back.** That fix also removed the aimed deletes. But a store that is emptied, catalog and all, gives the first folder out again, and the test
 had been changed to keep the catalog. Deletes [name their objects](../late-deletes-and-clocks.md#a-store-that-is-emptied) again, now also in a bucket without versioning.
-MinIO without versioning is still open to a delete that is held up after its check: `MinioLockTest.andIfItIsHeldUpAfterItsCheck` is expected to fail. Only unique folders would end that, since MinIO ignores a delete's conditions and an emptied store holds nothing to tell by. They would break the promise that a name's first table lies in `STORE/NAME`, and [each writer that relies on it](../backup.md#the-names-own-folder).
+MinIO without versioning stayed open to a delete that is held up after its check. It seemed that only unique folders would end that, since MinIO ignores a delete's conditions and an emptied store holds nothing to tell by. They would break the promise that a name's first table lies in `STORE/NAME`, and [each writer that relies on it](../backup.md#the-names-own-folder).
 
 **Second reading.** An independent model reviewer confirms from MinIO's source of February 2026 that deletes ignore conditions. But the argument that only unique folders help does not hold. MinIO refuses an expired presigned request by its own clock, and tests that after it has read a batch's body.
-Left to try: presign each delete before the check, valid for a few seconds by the store's clock, and have a new catalog wait that long before its first table. A stall inside MinIO would remain, and so would a file that is stored before its table exists.
+
+**Third fix.** On such a server a prepared delete reads the store's clock before its check, and is presigned for 4 s from then (`ExpiringSignature`). A new catalog waits as long before its first table (`LateDeletes`).
+A batch that expires is prepared, checked and sent again in halves, five times at most. It costs one listing for each batch, and three requests for each create. Not timed.
+
+| Tried or considered | Outcome |
+| --- | --- |
+| Give one request its own signer through a plugin | The SDK kept it for the whole client, whose every request then expired. The client now has one signer, which a request's property switches |
+| Date an ordinary signature almost 15 minutes back | Not tried. It rests on the server's allowance for clocks, which no standard fixes |
+| Wait before the first table of every name | Would also cover a name whose folder and records were removed from a catalog that stays, but slows every create |
+
+**What is left.** That case, a stall inside MinIO, and a file that is stored before its table exists, for which `MinioLockTest.evenIfTheFilesAreStoredBeforeTheirTableExists` is expected to fail.
 
 **Test.** `HeldUpVacuum` on a directory, S3Proxy and MinIO, and at every step of a vacuum, `VacuumOfAReplacedFolderTest`.

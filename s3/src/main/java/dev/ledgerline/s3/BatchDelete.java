@@ -18,11 +18,13 @@ final class BatchDelete {
     private static final Set<String> ALREADY_GONE =
             Set.of("NoSuchVersion", "NoSuchKey", "PreconditionFailed", "412 Precondition Failed");
 
+    private final boolean canExpire;
     private List<ObjectIdentifier> left;
     private boolean marked;
     private int unanswered;
 
-    BatchDelete(List<ObjectIdentifier> objects) {
+    BatchDelete(List<ObjectIdentifier> objects, boolean canExpire) {
+        this.canExpire = canExpire;
         this.left = objects.stream().distinct().toList();
     }
 
@@ -37,6 +39,9 @@ final class BatchDelete {
         try {
             reply = request.apply(left);
         } catch (S3Exception refusal) {
+            if (canExpire && ExpiringSignature.hasExpired(refusal.getMessage())) {
+                return new Deleted(marked, --unanswered == 0, true);
+            }
             unanswered -= Attempts.isSlowDown(refusal) ? 1 : 0;
             throw refusal;
         }
@@ -49,8 +54,9 @@ final class BatchDelete {
                 .filter(error -> !ALREADY_GONE.contains(String.valueOf(error.code()))
                         && !Bucket.isImpossibleName(asRefusal(error)))
                 .toList();
-        if (failed.isEmpty()) {
-            return new Deleted(marked, unanswered == 0);
+        boolean expired = canExpire && failed.stream().map(S3Error::message).anyMatch(ExpiringSignature::hasExpired);
+        if (failed.isEmpty() || expired) {
+            return new Deleted(marked, unanswered == 0, expired);
         }
         Set<String> keys = failed.stream().map(S3Error::key).collect(Collectors.toSet());
         List<ObjectIdentifier> again =

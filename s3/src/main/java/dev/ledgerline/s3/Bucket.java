@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -39,6 +41,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.DateUtils;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** The requests that Ledgerline sends to S3, each with its retries, and what their answers mean. Thread-safe. */
@@ -60,10 +63,11 @@ final class Bucket {
     /**
      * @param marked whether a delete marker was added or removed
      * @param settled false if an earlier attempt may still land
+     * @param expired whether objects are left because of an {@link ExpiringSignature}
      */
-    record Deleted(boolean marked, boolean settled) {
+    record Deleted(boolean marked, boolean settled, boolean expired) {
         Deleted and(Deleted other) {
-            return new Deleted(marked || other.marked, settled && other.settled);
+            return new Deleted(marked || other.marked, settled && other.settled, expired || other.expired);
         }
     }
 
@@ -95,6 +99,37 @@ final class Bucket {
     /** Whether a write has been answered with a version's id, which shows that the bucket keeps versions. */
     boolean hasGivenVersion() {
         return hasGivenVersion;
+    }
+
+    /** Whether a write has shown the server to be one that ignores the conditions of a delete. */
+    boolean ignoresDeleteConditions() {
+        return staged.isNeeded();
+    }
+
+    /** The cheapest that a process with rights to {@code prefix} can get. */
+    SdkHttpResponse anyReply(String prefix) {
+        return listPage(prefix + "clock", 1, request -> {}).sdkHttpResponse();
+    }
+
+    static OptionalLong dateOf(SdkHttpResponse reply) {
+        return reply.firstMatchingHeader("Date").stream()
+                .mapToLong(date -> DateUtils.parseRfc1123Date(date).toEpochMilli())
+                .findFirst();
+    }
+
+    /** Null unless the server ignores the conditions of a delete. The keys are paid for first, so that it is fresh. */
+    @Nullable
+    ExpiringSignature signatureToDelete(List<String> keys) {
+        if (keys.isEmpty() || staged.isKnownNeedless()) {
+            return null;
+        }
+        deleteBudget.await(staged.isNeeded() ? keys.size() : 0);
+        String key = keys.get(0);
+        SdkHttpResponse reply = anyReply(key.substring(0, key.lastIndexOf('/') + 1));
+        OptionalLong now = dateOf(reply);
+        return StagedPut.isFromMinio(reply) && now.isPresent()
+                ? new ExpiringSignature(Instant.ofEpochMilli(now.getAsLong()))
+                : null;
     }
 
     String location() {
@@ -247,6 +282,11 @@ final class Bucket {
         return head(key).map(HeadObjectResponse::contentLength).orElse(-1L);
     }
 
+    /** That of the latest version. Empty if there is no such object. */
+    Optional<String> versionId(String key) {
+        return head(key).map(found -> Objects.requireNonNullElse(found.versionId(), "null"));
+    }
+
     Optional<Dated> find(String key) {
         return head(key)
                 .map(found -> new Dated(
@@ -307,35 +347,40 @@ final class Bucket {
         return SdkClientException.create("The reply to a listing does not say where it goes on, or that it ends.");
     }
 
-    Deleted delete(ObjectIdentifier object) {
+    Deleted delete(ObjectIdentifier object, @Nullable ExpiringSignature signature) {
         Attempts attempts = new Attempts("delete", location(object.key()), 0).within(deleteBudget, () -> 1);
-        boolean marked = attempts.run(timeout -> {
+        return attempts.run(timeout -> {
             try {
-                return Boolean.TRUE.equals(client.deleteObject(delete -> delete.bucket(name)
+                Boolean marked = client.deleteObject(delete -> delete.bucket(name)
                                 .key(object.key())
                                 .versionId(object.versionId())
                                 .ifMatch(object.eTag())
-                                .overrideConfiguration(timeout))
-                        .deleteMarker());
+                                .overrideConfiguration(signature == null ? timeout : signature.addTo(timeout)))
+                        .deleteMarker();
+                return new Deleted(Boolean.TRUE.equals(marked), !attempts.mayLandLate(), false);
             } catch (S3Exception refusal) {
+                boolean expired = signature != null && ExpiringSignature.hasExpired(refusal.getMessage());
                 // With a condition, the last two say that the object which was meant is gone.
-                if (isImpossibleName(refusal) || refusal.statusCode() == 412 || hasCode(refusal, "NoSuchKey")) {
-                    return false;
+                if (expired
+                        || isImpossibleName(refusal)
+                        || refusal.statusCode() == 412
+                        || hasCode(refusal, "NoSuchKey")) {
+                    return new Deleted(false, !attempts.mayLandLate(), expired);
                 }
                 throw refusal;
             }
         });
-        return new Deleted(marked, !attempts.mayLandLate());
     }
 
     /** Like {@link #delete}, for up to {@link #MOST_DELETED_KEYS} keys without control characters. */
-    Deleted deleteAll(List<ObjectIdentifier> objects) {
-        BatchDelete batch = new BatchDelete(objects);
+    Deleted deleteAll(List<ObjectIdentifier> objects, @Nullable ExpiringSignature signature) {
+        BatchDelete batch = new BatchDelete(objects, signature != null);
         // Deleting takes a server far longer than sending the keys does.
         Attempts attempts = new Attempts("delete from", location(), 10L * objects.size() * BYTES_PER_KEY)
-                .within(deleteBudget, batch::keysLeft);
-        return attempts.run(timeout -> batch.attempt(left -> client.deleteObjects(
-                delete -> delete.bucket(name).delete(what -> what.objects(left)).overrideConfiguration(timeout))));
+                .within(deleteBudget, () -> signature == null ? batch.keysLeft() : 0);
+        return attempts.run(timeout -> batch.attempt(left -> client.deleteObjects(delete -> delete.bucket(name)
+                .delete(what -> what.objects(left))
+                .overrideConfiguration(signature == null ? timeout : signature.addTo(timeout)))));
     }
 
     /** Whether the server says that no object can have this key. */

@@ -65,7 +65,7 @@ final class Deletions {
         for (int from = 0; from < keys.size(); from += Bucket.MOST_KEYS) {
             List<String> batch = keys.subList(from, Math.min(keys.size(), from + Bucket.MOST_KEYS));
             if (!isVersioned) {
-                Deleted plainly = send(batch.stream().map(key -> identify(key, null)));
+                Deleted plainly = send(batch.stream().map(key -> identify(key, null)), null);
                 settled &= plainly.settled();
                 if (!plainly.marked()) {
                     continue;
@@ -77,28 +77,58 @@ final class Deletions {
         return settled;
     }
 
-    /** Names each object by its versions, or else by its ETag, which Amazon compares and MinIO ignores. */
+    /** Names each object by its versions, or else by its ETag, which Amazon compares. MinIO ignores it, so there the delete expires. */
     Deletion prepare(List<Dated> objects) {
         if (!objects.isEmpty() && keepsVersions()) {
-            List<Version> versions = explainingRefusal(
-                    () -> versionsOf(objects.stream().map(Dated::name).toList()));
-            return Deletion.of(() -> explainingRefusal(() -> remove(versions)));
+            return prepareVersions(objects);
         }
+        ExpiringSignature signature =
+                bucket.signatureToDelete(objects.stream().map(Dated::name).toList());
         return Deletion.of(() -> {
-            Deleted deleted = send(objects.stream().map(object -> ObjectIdentifier.builder()
-                    .key(object.name())
-                    .eTag(object.tag())
-                    .build()));
+            Deleted deleted = send(
+                    objects.stream().map(object -> ObjectIdentifier.builder()
+                            .key(object.name())
+                            .eTag(object.tag())
+                            .build()),
+                    signature);
             if (deleted.marked()) {
                 isVersioned = true;
             }
+            if (deleted.expired()) {
+                throw new Deletion.Unfinished(deleted.settled());
+            }
             return deleted.settled();
+        });
+    }
+
+    /** MinIO lists no key that lies under another, or ends in {@code __XLDIR__}. Those go one version at a time. */
+    private Deletion prepareVersions(List<Dated> objects) {
+        List<Version> listed = explainingRefusal(
+                () -> versionsOf(objects.stream().map(Dated::name).toList()));
+        Set<String> keys = listed.stream().map(Version::key).collect(Collectors.toSet());
+        List<Version> unlisted = objects.stream()
+                .filter(object -> object.tag() != null && !keys.contains(object.name()))
+                .flatMap(object ->
+                        bucket.versionId(object.name()).map(id -> new Version(object.name(), id, true)).stream())
+                .toList();
+        List<Version> versions =
+                Stream.concat(listed.stream(), unlisted.stream()).toList();
+        return Deletion.of(() -> {
+            boolean settled = explainingRefusal(() -> remove(versions));
+            if (unlisted.stream().anyMatch(version -> bucket.size(version.key) >= 0)) {
+                throw new Deletion.Unfinished(settled);
+            }
+            return settled;
         });
     }
 
     /** An ETag is no help: a later object may have the same bytes. */
     Duration repeatWithin() {
         return keepsVersions() && !hasMetNullId ? Duration.ZERO : SIGNATURE_LASTS;
+    }
+
+    Duration expireAfter() {
+        return bucket.ignoresDeleteConditions() && !keepsVersions() ? ExpiringSignature.LASTS : Duration.ZERO;
     }
 
     boolean keepsVersions() {
@@ -137,9 +167,11 @@ final class Deletions {
     private boolean remove(List<Version> versions) {
         boolean settled = true;
         for (boolean latest : List.of(false, true)) {
-            settled &= send(versions.stream()
-                            .filter(version -> version.isLatest == latest)
-                            .map(version -> identify(version.key, version.id)))
+            settled &= send(
+                            versions.stream()
+                                    .filter(version -> version.isLatest == latest)
+                                    .map(version -> identify(version.key, version.id)),
+                            null)
                     .settled();
         }
         // While versioning is suspended, every new object has the id "null".
@@ -259,19 +291,19 @@ final class Deletions {
     }
 
     /** A batch is XML, which cannot carry control characters. */
-    private Deleted send(Stream<ObjectIdentifier> objects) {
-        Deleted all = new Deleted(false, true);
+    private Deleted send(Stream<ObjectIdentifier> objects, @Nullable ExpiringSignature signature) {
+        Deleted all = new Deleted(false, true, false);
         List<ObjectIdentifier> batch = new ArrayList<>();
         for (ObjectIdentifier object : objects.toList()) {
             if (object.key().chars().anyMatch(unit -> Character.isISOControl(unit) || unit >= 0xFFFE)) {
-                all = all.and(bucket.delete(object));
+                all = all.and(bucket.delete(object, signature));
             } else {
                 batch.add(object);
             }
         }
-        for (int from = 0; from < batch.size(); from += Bucket.MOST_DELETED_KEYS) {
+        for (int from = 0; from < batch.size() && !all.expired(); from += Bucket.MOST_DELETED_KEYS) {
             int to = Math.min(batch.size(), from + Bucket.MOST_DELETED_KEYS);
-            all = all.and(bucket.deleteAll(batch.subList(from, to)));
+            all = all.and(bucket.deleteAll(batch.subList(from, to), signature));
         }
         return all;
     }

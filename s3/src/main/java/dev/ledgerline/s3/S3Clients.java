@@ -72,6 +72,7 @@ final class S3Clients {
                 .build();
         return S3Client.builder()
                 .httpClient(http)
+                .putAuthScheme(new ExpiringSignature.Scheme())
                 .overrideConfiguration(settings -> {
                     // A retry inside the SDK would hide that a refused create may have met its own first attempt.
                     settings.retryStrategy(AwsRetryStrategy.doNotRetry());

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
-import software.amazon.awssdk.utils.DateUtils;
 
 /** A whole bucket as a store: an object's name is its key. */
 final class S3Store implements Store {
@@ -198,6 +197,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public Duration deletesExpireAfter() {
+        return deletions.expireAfter();
+    }
+
+    @Override
     public Duration deletesRepeatWithin() {
         return deletions.repeatWithin();
     }
@@ -229,13 +233,7 @@ final class S3Store implements Store {
     /** Every answer is dated, and an empty listing is a cheap one. */
     @Override
     public OptionalLong clockMillis(String prefix) {
-        return bucket
-                .listPage(prefix + "clock", 1, request -> {})
-                .sdkHttpResponse()
-                .firstMatchingHeader("Date")
-                .stream()
-                .mapToLong(date -> DateUtils.parseRfc1123Date(date).toEpochMilli())
-                .findFirst();
+        return Bucket.dateOf(bucket.anyReply(prefix));
     }
 
     @Override

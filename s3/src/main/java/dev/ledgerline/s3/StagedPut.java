@@ -31,8 +31,15 @@ final class StagedPut {
 
     /** @param reply one that decided a conditional PUT */
     void learnFrom(SdkHttpResponse reply) {
-        isMinio.compareAndSet(
-                null, reply.firstMatchingHeader("Server").orElse("").startsWith("MinIO"));
+        isMinio.compareAndSet(null, isFromMinio(reply));
+    }
+
+    static boolean isFromMinio(SdkHttpResponse reply) {
+        return reply.firstMatchingHeader("Server").orElse("").startsWith("MinIO");
+    }
+
+    boolean isKnownNeedless() {
+        return Boolean.FALSE.equals(isMinio.get());
     }
 
     boolean isNeeded() {

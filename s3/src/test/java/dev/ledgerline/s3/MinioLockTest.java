@@ -3,14 +3,19 @@ package dev.ledgerline.s3;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import dev.ledgerline.core.table.HeldUpVacuum;
+import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.table.TableFixture;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,12 +24,14 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -36,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Runs a real MinIO, if one is on the PATH. */
 class MinioLockTest {
@@ -114,9 +122,71 @@ class MinioLockTest {
     }
 
     @Test
-    @KnownBug(value = "vacuum-went-on-in-the-next-folder", failsWith = "the next table's files")
     void andIfItIsHeldUpAfterItsCheck() {
-        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-after"));
+        Store emptied = store.under("emptied-after");
+        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(emptied, () -> {
+            emptied.delete(emptied.list("", "", 10_000));
+            try (TestResources resources = TestResources.create(96 << 20);
+                    Ledger next = Ledger.embedded(emptied, resources.resources())) {
+                assertThat(next.create("t", TableFixture.DEFINITION).folder().location())
+                        .endsWith("/t");
+            }
+        });
+    }
+
+    /** On a slow machine the delete may expire before the files are there. */
+    @Test
+    @KnownBug(value = "vacuum-went-on-in-the-next-folder", failsWith = "the next table's files")
+    void evenIfTheFilesAreStoredBeforeTheirTableExists() {
+        for (int attempt = 0; attempt < 5; attempt++) {
+            HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-early-" + attempt));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"late/a b+ü", "late/alone\t"})
+    void aDeleteThatHasExpiredIsCheckedAndSentAgain(String name) {
+        store.create(name, ByteBuffer.wrap(filled(10, 1)));
+        List<Long> sizesAtChecks = new ArrayList<>();
+
+        boolean settled = CheckedDelete.run(store, List.of(store.find(name)), () -> {
+            sizesAtChecks.add(store.size(name));
+            long expiredMillis = store.clockMillis("").orElseThrow() + ExpiringSignature.LASTS.toMillis();
+            while (sizesAtChecks.size() == 1 && store.clockMillis("").orElseThrow() <= expiredMillis) {
+                LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+            }
+            return true;
+        });
+
+        assertThat(sizesAtChecks).startsWith(10L, 10L);
+        assertThat(store.size(name)).isNegative();
+        assertThat(settled).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\uFFFD/z", "a/under-a-file", "b/d__XLDIR__", "a__XLDIR__/b"})
+    void inAVersionedBucketAnOddNameIsDeletedToo(String name) {
+        try (S3Client client = clientAt(port)) {
+            String bucket = "odd-" + Integer.toHexString(name.hashCode());
+            client.createBucket(create -> create.bucket(bucket));
+            client.putBucketVersioning(
+                    put -> put.bucket(bucket).versioningConfiguration(config -> config.status("Enabled")));
+            Store versioned = S3StoreProvider.open("s3://" + bucket + "/store", client);
+            versioned.create(name, ByteBuffer.wrap(filled(10, 1)));
+            String id = client.headObject(head -> head.bucket(bucket).key("store/" + name))
+                    .versionId();
+            List<String> names = List.of("a", "b/c", "\uFFFD", name);
+            client.putObject(put -> put.bucket(bucket).key("store/" + name), RequestBody.fromString("again"));
+            names.forEach(versioned::create);
+
+            CheckedDelete.run(versioned, names.stream().map(versioned::find).toList(), () -> true);
+
+            assertThat(names).allMatch(gone -> versioned.size(gone) < 0);
+            assertThatThrownBy(() -> client.headObject(
+                            head -> head.bucket(bucket).key("store/" + name).versionId(id)))
+                    .isInstanceOfSatisfying(S3Exception.class, gone -> assertThat(gone.statusCode())
+                            .isEqualTo(404));
+        }
     }
 
     @Test

@@ -16,6 +16,9 @@ public final class CheckedDelete {
     /** In a directory, a prepared delete holds its folders open. */
     private static final int FOLDERS_AT_ONCE = 16;
 
+    /** An unfinished deletion is made again in halves, which are quicker. */
+    private static final int MOST_REPEATS = 5;
+
     private CheckedDelete() {}
 
     /**
@@ -28,7 +31,7 @@ public final class CheckedDelete {
         StoreException refusal = null;
         for (List<Dated> batch : store.isRemote() ? List.of(objects) : inFewFolders(objects)) {
             try {
-                settled &= batch.isEmpty() || runBatch(store, batch, check);
+                settled &= batch.isEmpty() || runBatch(store, batch, check, 0);
             } catch (StoreException failure) {
                 if (!failure.isDenied()) {
                     throw failure;
@@ -43,14 +46,24 @@ public final class CheckedDelete {
         return settled;
     }
 
-    private static boolean runBatch(Store store, List<Dated> objects, BooleanSupplier check) {
+    private static boolean runBatch(Store store, List<Dated> objects, BooleanSupplier check, int repeats) {
         boolean keptVersions = store.keepsVersions();
         boolean settled;
         try (Deletion deletion = store.prepareDelete(objects)) {
             settled = !check.getAsBoolean() || deletion.run();
+        } catch (Deletion.Unfinished late) {
+            if (repeats == MOST_REPEATS) {
+                throw new StoreException(
+                        "Could not finish deleting from " + store.location() + ", which may be too slow. Try again.",
+                        late);
+            }
+            int half = objects.size() / 2;
+            settled = half == 0 || runBatch(store, objects.subList(0, half), check, repeats + 1);
+            settled &= runBatch(store, objects.subList(half, objects.size()), check, repeats + 1);
+            return settled && late.isSettled;
         }
         // A bucket that has only now proved to be versioned has merely hidden them.
-        return (keptVersions == store.keepsVersions() || runBatch(store, objects, check)) && settled;
+        return (keptVersions == store.keepsVersions() || runBatch(store, objects, check, repeats)) && settled;
     }
 
     private static List<List<Dated>> inFewFolders(List<Dated> objects) {

@@ -167,6 +167,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public Duration deletesExpireAfter() {
+        return parent.deletesExpireAfter();
+    }
+
+    @Override
     public Duration deletesRepeatWithin() {
         return parent.deletesRepeatWithin();
     }

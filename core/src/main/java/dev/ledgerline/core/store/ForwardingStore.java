@@ -131,6 +131,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public Duration deletesExpireAfter() {
+        return inner.deletesExpireAfter();
+    }
+
+    @Override
     public Duration deletesRepeatWithin() {
         return inner.deletesRepeatWithin();
     }

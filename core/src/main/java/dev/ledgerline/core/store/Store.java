@@ -190,6 +190,14 @@ public interface Store {
         return Duration.ZERO;
     }
 
+    /**
+     * Zero, unless this store cannot tell a {@linkplain #prepareDelete prepared} delete's objects from later ones. Then the
+     * delete expires this long after it was prepared. Does no I/O, and is known after a create.
+     */
+    default Duration deletesExpireAfter() {
+        return Duration.ZERO;
+    }
+
     /** Those of some absent objects that still take room, as older versions in a bucket do, until {@link #delete}. */
     default List<String> hiddenAmong(List<String> absent) {
         return List.of();

@@ -11,6 +11,7 @@ import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Decisions;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.FormerNames;
+import dev.ledgerline.core.catalog.LateDeletes;
 import dev.ledgerline.core.catalog.OccupiedFolders;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.catalog.Rename;
@@ -359,7 +360,11 @@ final class NameChanges {
     /** Chooses where a new table will lie. The name's own folder goes to its first table, unless it holds another's files. */
     private Placement place(String name, @Nullable CatalogRecord last, boolean hasRoot) {
         Placement placement = Placement.fresh(name, last == null && isVacant(name, hasRoot), resources.platform());
-        return new FolderLogs(placement.folder(root)).shutOutOldFormats() ? placement : place(name, last, hasRoot);
+        if (!new FolderLogs(placement.folder(root)).shutOutOldFormats()) {
+            return place(name, last, hasRoot);
+        }
+        LateDeletes.outwait(root, resources.platform());
+        return placement;
     }
 
     /** Refuses to make an empty table in the place of one that somebody has copied into the store. */
