@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
@@ -275,15 +276,22 @@ class ReadStreamTest extends OnSpark {
 
     @Test
     void aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore() throws Exception {
-        create("redated", "1", "2");
+        create("redated");
         TableClient table = client.table("redated");
-        FileTime early = FileTime.from(table.describe(At.version(0)).time().minusSeconds(2));
-        try (Stream<Path> slots = Files.walk(Path.of(table.describe().logLocation(), "log"))) {
+        TableInfo empty = table.describe();
+        // A description of these versions would have the coordinator remember their true dates.
+        for (String id : List.of("1", "2")) {
+            DataFile file = DataFile.of(id + ".parquet", 1).withPartitionValues(Map.of("id", id));
+            table.commit(Actions.of(List.of(file), List.of()));
+        }
+        FileTime early = FileTime.from(empty.time().minusSeconds(2));
+        try (Stream<Path> slots = Files.walk(Path.of(empty.logLocation(), "log"))) {
             for (Path slot : slots.toList()) {
                 Files.setLastModifiedTime(slot, early);
             }
         }
         assertThat(table.history(2L, 1).get(0).time())
+                .isEqualTo(table.describe(At.version(1)).time())
                 .isBefore(table.describe(At.version(1)).timeAsLogged());
 
         Offset reached = StreamOffset.UNSTARTED;
