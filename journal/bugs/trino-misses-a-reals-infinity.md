@@ -1,23 +1,24 @@
 # Trino misses a REAL's infinity in a list of doubles
 
-Open, and no connector for Trino 483 can mend it.
+Fixed for most lists that also have a finite value. Open for a list of infinities alone, in a filter with a list that has a zero and another finite value, and in a join with a `double`.
 
 **Found by** the model test, `verification/model`.
 
-**How it showed.** On a `float` column, `x IN (infinity(), 1e0)` misses the rows that hold infinity. `REAL 'Infinity'` finds them, and so does the same filter on an array.
+**How it showed.** On a `float` column, `x IN (infinity(), 1e0)` missed the rows that hold infinity. `REAL 'Infinity'` finds them, and so does the same filter on an array.
 
 **Cause.** Before it offers a connector the filter, Trino 483 turns the doubles into `REAL`s by a cast that stops at the greatest finite one. So it takes infinity for a value that no `REAL` has, and drops it.
+The connector is offered `x = 1`, exactly as for a filter that says so.
 
-**Why no fix can exist.** For `x IN (infinity(), -infinity())` no value is left, and Trino's `PushPredicateIntoTableScan` replaces the scan by an empty `Values` before it calls `applyFilter`.
-The connector has then been asked only for the table and its columns, as for any query. So all that it can change is the column's type, and as a `DOUBLE` the column would miss its rows for `x = 0.1`, which is right today.
+**Fix.** If the statistics allow an infinity in a column for which single values are offered, the connector declines the whole filter, and Trino keeps it as it was typed.
+We first thought that such a query must read the whole table. But `getSplits` is given the filter again, and `KeptFilter` prunes files by it.
 
-With a finite value in the list, the connector is offered `x = 1`, exactly as for a filter that says so. Declining that keeps Trino's own test, but declines the whole filter, so any query with an equality on a `float` would read the whole table.
+**What is left.** For `x IN (infinity(), -infinity())` no value is left, and Trino replaces the scan by an empty `Values` before it calls `applyFilter`.
+And a filter whose list has a zero and more is not declined, since Trino would then [tell the zeros apart](trino-tells-the-zeros-of-a-real-apart.md), and the far more usual `x IN (0, 7)` would be refused.
+A join with a `double` loses infinity from its dynamic filter likewise, and is right with `enable_dynamic_filtering = false`. The connector is given the same keys as for a join with a `float`, so it could only refuse every join of such a column. Widening the column to `double` ends all three.
 
-Widening the column to `double` ends it.
+**Tried and rejected: a column mask.** `getColumnMasks` could serve `x * REAL '1'`, which changes no value and hides the column from that cast. As a subquery, which is planned alike, it finds both infinities.
+But Trino moves no filter below a mask that names the column twice. So `x IN (0, 7) OR x IS NULL`, which is right today, gave two rows of three, and the scan could not know to fail. A mask also fails every query of a column that the operator masks.
 
-**Second reading.** An independent model reviewer confirms the cause in Trino 483's source, but finds that the argument does not hold. A declined filter need not read the whole table, since `SplitSourceFactory` gives it to `getSplits` again.
-Left to try: decline a `REAL`'s domain where the statistics allow an infinity, and prune in `getSplits`. For a list of infinities alone, a connector can also give the column a mask (`getColumnMasks`) that changes no value but hides it from `DomainTranslator`. That would clash with an operator's own mask on the column.
+**Test.** `ZerosAndNaNIT`: `aListOfDoublesFindsAnInfinity`, the expected failures `aListOfInfinitiesAloneFindsThem` and `aJoinWithDoublesFindsAnInfinity`, and `aMaskWouldTradeOneMissForAnother`.
 
-**Test.** `ZerosAndNaNIT.aListOfDoublesFindsAnInfinity` is expected to fail. `trinoErrsWithoutAskingTheConnector` shows the plan without a scan.
-
-**Tried and undone.** `96c15941` found infinity in lists with a finite value and no zero. It did not pass the linter, and its test had not been seen to fail. It is worth finishing.
+**Cost.** An equality on a `float` asks the log for one more summary. A declined filter prunes files, but no row groups, and none by that column if its list is of doubles.

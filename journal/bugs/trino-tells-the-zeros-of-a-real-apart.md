@@ -1,6 +1,6 @@
 # Trino tells the two zeros of a REAL apart
 
-Fixed for the filters that Trino offers the connector, and open for the rest.
+Fixed for the filters that Trino offers the connector. Refused in joins and in the rest of a scan's filter. Open for lists that the connector never sees.
 
 **Found by** the author, who compared tables with the same rows as `VALUES`.
 
@@ -11,6 +11,9 @@ Of 28 filters and joins on each type, none was wrong for NaN, or on a `double`.
 
 **Fix.** The scan now applies a `REAL` column's domain itself, and Trino drops its own test. In the rest of a filter, such as `NOT IN` or a list under an `OR`, `RealLists` turns a zero into a range.
 Trino would put a plain equality back into the list.
+
+**Refusal.** A join itself equates the zeros. What misses them is its dynamic filter, a list of the other side's keys. That, and a list inside a `CASE`, the connector can see but not change: `getSplits` gets the whole filter as `$engine_expression`.
+So a scan fails when it meets the zero that such a list of two to seven values lacks, while it has the other (`MissedZero`). Keys may arrive between the scan's look at them and Trino's. So until they are known any -0.0 fails, and such a scan waits up to a minute for them.
 
 **Why no fix can exist for the rest.** With no table at all, Trino gives `true, false` for `x = 0, x IN (0, 7)` where `x` is -0.0. It does not show a connector a list that stands above a window or an aggregation, so the connector
 serves such a query the same pages as `SELECT x`. It has three choices.
@@ -23,11 +26,10 @@ serves such a query the same pages as `SELECT x`. It has three choices.
 
 Refusing every file with a zero would end nearly all reads of a `float`. Widening the column to `double` ends it. By its source, Trino 484 no longer compares a list's bits; the connector is promised for 483.
 
-**Second reading.** An independent model reviewer finds that the argument holds for a list above a window or an aggregation, on the premise that -0.0 is served unchanged. It does not hold for the expected failure, whose `CASE` stands in the scan's own filter.
-Trino 483 gives `getSplits` that whole filter as `$engine_expression`, and the columns of a join's dynamic filter. Left to try: if those show a list with a zero, or a join, on a `REAL`, fail the scan when it meets a zero that would be missed.
+A join whose keys take longer than that minute can also miss 0.0 for a key of -0.0. So can a list of a value that is computed to be -0.0. Both are wrong on `VALUES` too.
 
-**Test.** `ZerosAndNaNIT`, with the expected failure `soDoesOneThatTrinoKeepsToItself`, and `trinoErrsWithoutAskingTheConnector`.
+**Test.** `ZerosAndNaNIT`, with the expected failure `aListOutsideAFilterFindsBothZeros`, and `trinoErrsWithoutAskingTheConnector`.
 
-**Cost.** Filters on `REAL` columns are tested a row at a time.
+**Cost.** Filters on `REAL` columns are tested a row at a time. A connector cannot read `enable_dynamic_row_filtering`, so it also refuses joins that are right because that is off.
 
-**Tried and undone.** `96c15941` failed each join or `CASE` that could miss a zero. It also refused joins that are right under `enable_dynamic_row_filtering = false`.
+**Weighed.** `96c15941` had these refusals without the rule for late keys, and was undone for that cost. But a refusal is better than a missed row. Failing on every -0.0 in a join's column would be simpler, but refuses joins that have no zero among their keys, or over seven keys.

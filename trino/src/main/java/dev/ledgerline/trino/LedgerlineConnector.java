@@ -51,7 +51,9 @@ final class LedgerlineConnector implements Connector {
     public ConnectorSplitManager getSplitManager() {
         return (transaction, session, table, dynamicColumns, constraint) -> new SplitSource(
                 tables,
-                (TableScan) table,
+                ((TableScan) table).narrowedTo(KeptFilter.bounds(constraint)),
+                MissedZero.byFilter(constraint),
+                dynamicColumns.stream().anyMatch(column -> ((TableColumn) column).isTestedByScan()),
                 context.getNodeManager().getWorkerNodes().size(),
                 background);
     }

@@ -49,6 +49,7 @@ final class LedgerlineMetadata implements ConnectorMetadata {
     private final ScannedTables tables;
     private final TrinoTypes types;
     private final Map<String, Optional<TableScan>> newest = new ConcurrentHashMap<>();
+    private final Map<TableScan, Boolean> hasFiles = new ConcurrentHashMap<>();
 
     LedgerlineMetadata(LedgerlineClient client, ScannedTables tables, TrinoTypes types) {
         this.client = client;
@@ -159,7 +160,9 @@ final class LedgerlineMetadata implements ConnectorMetadata {
         TableScan scan = (TableScan) table;
         TableScan narrowed = scan.narrowedTo(constraint.getSummary());
         ConnectorExpression rest = RealLists.withoutZeros(constraint.getExpression());
-        if (scan.counts().isPresent() || (narrowed.equals(scan) && rest.equals(constraint.getExpression()))) {
+        if (scan.counts().isPresent()
+                || (rest.equals(constraint.getExpression())
+                        && (narrowed.equals(scan) || mayMissAnInfinity(scan, constraint)))) {
             return Optional.empty();
         }
         TupleDomain<ColumnHandle> left = constraint
@@ -167,6 +170,19 @@ final class LedgerlineMetadata implements ConnectorMetadata {
                 .filter((column, domain) ->
                         column instanceof TableColumn own && !own.isSettledByLog() && !own.isTestedByScan());
         return Optional.of(new ConstraintApplicationResult<>(narrowed, left, rest, false));
+    }
+
+    /** Trino keeps a filter as it was typed only if the connector takes no part of it. */
+    private boolean mayMissAnInfinity(TableScan scan, Constraint filter) {
+        return RealLists.droppedInfinities(filter.getSummary()).stream()
+                .anyMatch(rows -> hasFiles.computeIfAbsent(scan.narrowedTo(rows), this::plansAnyFile));
+    }
+
+    private boolean plansAnyFile(TableScan scan) {
+        SummaryRequest request = SummaryRequest.of(scan.request());
+        return Failures.translating(() -> tables.ask(scan, found -> found.summary(request)))
+                        .files()
+                > 0;
     }
 
     /** Takes {@code count(*)} and {@code DISTINCT} if only partition columns filter and group them. */

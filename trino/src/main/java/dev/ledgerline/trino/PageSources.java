@@ -14,9 +14,11 @@ import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.DynamicFilter;
 import io.trino.spi.connector.FixedPageSource;
 import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.connector.SourcePage;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** On a worker, turns a split into pages. */
@@ -46,11 +48,11 @@ final class PageSources implements ConnectorPageSourceProvider {
                 handles.stream().map(TableColumn.class::cast).toList();
         return Failures.translating(() -> scan.counts().isPresent()
                 ? new FixedPageSource(List.of(new GroupCounts(scan, background).page(columns)))
-                : rows(scan.narrowedTo(joins.getCurrentPredicate()), (RangeSplit) split, columns, memory));
+                : rows(scan.narrowedTo(joins.getCurrentPredicate()), (RangeSplit) split, columns, joins, memory));
     }
 
     private ConnectorPageSource rows(
-            TableScan scan, RangeSplit split, List<TableColumn> columns, MemoryContext memory) {
+            TableScan scan, RangeSplit split, List<TableColumn> columns, DynamicFilter joins, MemoryContext memory) {
         TableDefinition table = scan.definition();
         try (Plan plan = tables.ask(
                 scan, found -> found.plan(PlanRequest.where(split.where()), scan.version(), split.paths()))) {
@@ -61,7 +63,15 @@ final class PageSources implements ConnectorPageSourceProvider {
             return new SplitPages(
                     new ReadAhead(scan.location(), pieces, background),
                     new FileReaders(table, columns, scan.filter(), types),
+                    page -> Failures.translating(() -> requireNoMissedZero(page, columns, split, joins)),
                     memory);
         }
+    }
+
+    private static SourcePage requireNoMissedZero(
+            SourcePage page, List<TableColumn> columns, RangeSplit split, DynamicFilter joins) {
+        Stream.concat(split.missed().stream(), MissedZero.byJoins(joins).stream())
+                .forEach(zero -> zero.requireAbsentFrom(page.getBlock(columns.indexOf(zero.column()))));
+        return page;
     }
 }

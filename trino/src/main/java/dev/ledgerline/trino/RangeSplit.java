@@ -4,6 +4,7 @@ import dev.ledgerline.api.Split;
 import dev.ledgerline.client.DataFile;
 import io.airlift.slice.SizeOf;
 import io.trino.spi.connector.ConnectorSplit;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param share from 0 to below {@code shares}
  */
-public record RangeSplit(@Nullable String where, Split paths, int share, int shares) implements ConnectorSplit {
+public record RangeSplit(@Nullable String where, Split paths, int share, int shares, List<MissedZero> missed)
+        implements ConnectorSplit {
     static final long PIECE_BYTES = 64 << 20;
-    static final RangeSplit WHOLE = new RangeSplit(null, new Split(null, null), 0, 1);
+    static final RangeSplit WHOLE = new RangeSplit(null, new Split(null, null), 0, 1, List.of());
 
     private static final int OWN_BYTES = SizeOf.instanceSize(RangeSplit.class) + SizeOf.instanceSize(Split.class);
 
@@ -27,7 +29,7 @@ public record RangeSplit(@Nullable String where, Split paths, int share, int sha
                 .mapToObj(piece -> new FilePiece(file, piece * PIECE_BYTES, PIECE_BYTES));
     }
 
-    /** Without the condition, which all splits of a scan share. */
+    /** Without the condition and the zeros, which all splits of a scan share. */
     @Override
     public long getRetainedSizeInBytes() {
         return OWN_BYTES + SizeOf.estimatedSizeOf(paths.from()) + SizeOf.estimatedSizeOf(paths.to());

@@ -5,21 +5,24 @@ import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of a split's files, one file after another. */
 final class SplitPages implements ConnectorPageSource {
     private final ReadAhead files;
     private final FileReaders readers;
+    private final UnaryOperator<SourcePage> check;
     private final MemoryContext memory;
     private final AggregatedMemoryContext readerMemory = AggregatedMemoryContext.newSimpleAggregatedMemoryContext();
     private @Nullable FileRows current;
     private long earlierBytes;
     private long earlierNanos;
 
-    SplitPages(ReadAhead files, FileReaders readers, MemoryContext memory) {
+    SplitPages(ReadAhead files, FileReaders readers, UnaryOperator<SourcePage> check, MemoryContext memory) {
         this.files = files;
         this.readers = readers;
+        this.check = check;
         this.memory = memory;
     }
 
@@ -41,8 +44,9 @@ final class SplitPages implements ConnectorPageSource {
                 files.heldBytes() + OpenFile.heldBytes(current.file().piece().file()) + readerMemory.getBytes());
         if (page == null) {
             closeFile();
+            return null;
         }
-        return page;
+        return check.apply(page);
     }
 
     @Override

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Cuts a scan into ranges of paths, by the sums of its plan. Trino's coordinator never sees the files. */
 final class SplitSource implements ConnectorSplitSource {
     private static final long JOIN_WAIT_MILLIS = 1000;
+
+    /** A scan that begins before these keys are known fails on any -0.0. */
+    private static final long REAL_JOIN_WAIT_MILLIS = 60_000;
+
     private static final int SPLITS_PER_WORKER = 32;
     private static final int MOST_FILES_PER_SPLIT = 1000;
 
@@ -27,20 +31,30 @@ final class SplitSource implements ConnectorSplitSource {
 
     private final ScannedTables tables;
     private final TableScan scan;
+    private final List<MissedZero> missed;
+    private final boolean joinsByReal;
     private final int workers;
     private final Executor background;
     private volatile @Nullable Iterator<RangeSplit> splits;
 
-    SplitSource(ScannedTables tables, TableScan scan, int workers, Executor background) {
+    SplitSource(
+            ScannedTables tables,
+            TableScan scan,
+            List<MissedZero> missed,
+            boolean joinsByReal,
+            int workers,
+            Executor background) {
         this.tables = tables;
         this.scan = scan;
+        this.missed = missed;
+        this.joinsByReal = joinsByReal;
         this.workers = Math.max(1, workers);
         this.background = background;
     }
 
     @Override
     public long getRequestedDynamicFilterWaitTimeoutMillis() {
-        return JOIN_WAIT_MILLIS;
+        return joinsByReal ? REAL_JOIN_WAIT_MILLIS : JOIN_WAIT_MILLIS;
     }
 
     @Override
@@ -73,7 +87,7 @@ final class SplitSource implements ConnectorSplitSource {
         int filesPerRange = Math.clamp(Math.ceilDiv(plan.files() * shares, wanted), 1, MOST_FILES_PER_SPLIT * shares);
         return tables.ask(scan, table -> table.splits(request, filesPerRange)).splits().stream()
                 .flatMap(paths -> IntStream.range(0, shares)
-                        .mapToObj(share -> new RangeSplit(request.where(), paths, share, shares)));
+                        .mapToObj(share -> new RangeSplit(request.where(), paths, share, shares, missed)));
     }
 
     @Override
