@@ -930,7 +930,7 @@ class PyIcebergTest(unittest.TestCase):
         for rows in (3, 4, 5):
             table.add(pa.table({"id": [rows]}))
             self.assertEqual(loaded.refresh().scan().count(), rows)
-        self.assertLessEqual(len(cookies), 2)
+        self.assertLessEqual(len([cookie for cookie in cookies if cookie.name != "ledgerline-several-versions"]), 2)
 
     def test_asking_whether_a_table_exists_does_not_load_it_again(self) -> None:
         loaded = self.load_and_replace()
@@ -940,12 +940,74 @@ class PyIcebergTest(unittest.TestCase):
         self.assertFalse(loaded.catalog.table_exists(("other", loaded.name()[-1])))
         self.assertRaisesRegex(BadRequestError, "Load it again", loaded.scan().to_arrow)
 
-    @known_bug("iceberg-handle-outlives-a-drop", AssertionError, "BadRequestError not raised")
     def test_an_old_table_is_refused_even_after_its_catalog_has_loaded_the_new_one(self) -> None:
         loaded = self.load_and_replace()
-        loaded.catalog.load_table(loaded.name())
+        for _ in range(3):
+            reborn = loaded.catalog.load_table(loaded.name())
 
-        self.assertRaises(BadRequestError, loaded.scan().to_arrow)
+        self.assert_stopped(loaded)
+        for where in ("id > 0", "id < 0"):
+            self.assertRaisesRegex(ValueError, "load_this_table_again", loaded.scan(where, snapshot_id=1).to_arrow)
+        self.assertEqual(reborn.scan().to_arrow().to_pylist(), [{"id": 2}])
+        self.assertEqual(reborn.scan(snapshot_id=1).to_arrow().to_pylist(), [{"id": 2}])
+
+    def test_an_older_table_of_the_same_catalog_fails_until_it_is_refreshed(self) -> None:
+        for partition_by in ([], ["day"]):
+            with self.subTest(partition_by):
+                table = Fixture({"id": "long", "day": "long"}, partition_by)
+                rows = [{"id": 1, "day": 7}, {"id": 2, "day": 7}]
+                partition = dict.fromkeys(partition_by, 7)
+                table.add(pa.Table.from_pylist(rows[:1]), **partition)
+                old = table.load()
+                self.assertEqual(len(list(old.scan().plan_files())), 1)
+                table.add(pa.Table.from_pylist(rows[1:]), **partition)
+                for _ in range(3):
+                    new = old.catalog.load_table(old.name())
+
+                self.assert_stopped(old)
+                self.assertEqual(old.scan(snapshot_id=1).to_arrow().to_pylist(), rows[:1])
+                for handle in (new, old.refresh()):
+                    self.assertCountEqual(handle.scan().to_arrow().to_pylist(), rows)
+                    self.assertEqual([handle.scan(where).count() for where in ("true", "id = 2", "day = 8")], [2, 1, 0])
+                    self.assertEqual(len(handle.scan(limit=1).to_arrow()), 1)
+                    for frame in (pl.scan_iceberg(handle), pl.scan_iceberg(handle, reader_override="pyiceberg")):
+                        self.assertEqual(frame.sort("id").collect().to_dicts(), rows)
+                        self.assertEqual(frame.select(pl.len()).collect().item(), 2)
+
+    def test_an_older_table_does_not_take_a_newer_ones_empty_plan(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        file = table.add(pa.table({"id": [1]}))
+        old = table.load()
+        call("POST", table.name + "/commits", {"remove": {"path": file.name}})
+        new = old.catalog.load_table(old.name())
+
+        self.assert_stopped(old)
+        self.assertEqual((len(new.scan().to_arrow()), new.scan().count()), (0, 0))
+
+    def test_a_store_that_takes_no_guard_stops_only_scans_that_need_one(self) -> None:
+        table = Fixture({"id": "long"}, [])
+        (table.folder / "_staging").touch()
+        loaded = table.load()
+        table.add(pa.table({"id": [1]}))
+
+        self.assertRaisesRegex(BadRequestError, "new catalog object", loaded.refresh().scan().count)
+        self.assertEqual((loaded.scan(snapshot_id=1).count(), table.load().scan().count()), (1, 1))
+
+    def assert_stopped(self, table: Table) -> None:
+        frame = pl.scan_iceberg(table, reader_override="pyiceberg")
+        reads: list[Callable[[], object]] = [
+            table.scan().to_arrow,
+            table.scan().count,
+            table.scan(limit=1).to_arrow,
+            table.scan("false").to_arrow,
+            lambda: table.scan().to_arrow_batch_reader().read_next_batch(),
+            frame.collect,
+            frame.select(pl.len()).collect,
+            pl.scan_iceberg(table).collect,
+            pl.scan_iceberg(table).select(pl.len()).collect,
+        ]
+        for read in reads:
+            self.assertRaisesRegex(Exception, "load_this_table_again", read)
 
     def load_and_replace(self) -> Table:
         table = Fixture({"id": "long"}, [])

@@ -77,6 +77,7 @@ final class Orphans {
             paths.removeIf(path -> folders.isRetainedList(path, state.oldestVersion()));
             takeUnclaimed(paths, ".avro", delete);
             takeUnclaimed(paths, ".puffin", delete);
+            takeUnclaimed(paths, ".guard", delete);
         });
     }
 

@@ -71,8 +71,9 @@ class OrphansTest {
         String abandoned = stock.data() + "/day=1/abandoned";
         String manifest = stock.manifests() + "/m0.avro";
         String vectors = stock.manifests() + "/v.puffin";
+        String guard = stock.manifests() + "/w.guard";
         Store dated = cluster.store.under(TableFixture.NAME);
-        List.of(committed, abandoned, manifest, vectors, stock.listOf(1, 0), "data/nobody's")
+        List.of(committed, abandoned, manifest, vectors, guard, stock.listOf(1, 0), "data/nobody's")
                 .forEach(path -> dated.create(path, ByteBuffer.allocate(1)));
         writer.commit(Edit.add(committed, 1));
         assertThat(deletedBy(vacuum, false)).isEmpty();
@@ -81,8 +82,8 @@ class OrphansTest {
         cluster.clock.advance(Cluster.DEFINITION.retention());
         dated.create(stock.data() + "/young", ByteBuffer.allocate(1));
 
-        assertThat(deletedBy(vacuum, true)).containsExactly(abandoned, manifest, vectors);
-        assertThat(deletedBy(vacuum, false)).containsExactly(abandoned, manifest, vectors);
+        assertThat(deletedBy(vacuum, true)).containsExactly(abandoned, manifest, vectors, guard);
+        assertThat(deletedBy(vacuum, false)).containsExactly(abandoned, manifest, vectors, guard);
         assertThatThrownBy(() -> TableFixture.commit(writer.table(), Edit.add(abandoned, 1), true, CommitOptions.NONE))
                 .hasMessageContaining("acuum");
     }

@@ -18,7 +18,7 @@ import org.apache.avro.Schema;
  */
 final class EmptyDeletes {
     /** No table has this field id, nor a schema with this id. */
-    private static final int UNUSED_ID = 0;
+    static final int UNUSED_ID = 0;
 
     private static final String COLUMN = "_ledgerline_deletes_nothing";
 
@@ -51,9 +51,14 @@ final class EmptyDeletes {
         if (folder.size(NAME) < 0) {
             folder.create(NAME, ByteBuffer.wrap(CONTENT));
         }
+        return entry(info, TableMetadata.unpartitionedSpecId(info));
+    }
+
+    /** @param specId that of a spec without fields */
+    static ObjectNode entry(TableInfo info, int specId) {
         ObjectNode file = JsonNodeFactory.instance
                 .objectNode()
-                .put("spec-id", TableMetadata.unpartitionedSpecId(info))
+                .put("spec-id", specId)
                 .put("content", "equality-deletes")
                 .put("file-format", "avro")
                 .put("file-path", info.location() + "/" + NAME)

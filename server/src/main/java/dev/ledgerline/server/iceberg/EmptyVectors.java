@@ -7,13 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.cache.ImportedFiles;
-import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.plan.Selection;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.vacuum.StockFolders;
 import dev.ledgerline.server.iceberg.TaskFormat.DeleteFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,8 +20,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -45,14 +40,12 @@ final class EmptyVectors {
             """.formatted(PUFFIN_MAGIC.length(), VECTOR.length));
 
     private final TableInfo table;
-    private final Store folder;
     private final JsonBuffer blobs = new JsonBuffer(1 << 10);
     private final Map<RunId, RoaringBitmap> rows = new HashMap<>();
     private final List<DeleteFile> stored = new ArrayList<>();
 
     private EmptyVectors(TableInfo table) {
         this.table = table;
-        folder = Stores.open(table.location());
     }
 
     /** Stores one for each of these files, where vacuum will find it. */
@@ -85,27 +78,28 @@ final class EmptyVectors {
             return;
         }
         blobs.raw("]}");
-        byte[] content = puffinOf(Arrays.copyOf(blobs.array(), blobs.size()));
-        // Vacuum may take a file that is a day old, so none serves for longer than an hour.
-        String name = "%s/deletes-nothing-%s-%s.puffin"
-                .formatted(
-                        StockFolders.of(table.id()).manifests(),
-                        TimeUnit.MILLISECONDS.toHours(System.currentTimeMillis()),
-                        UUID.nameUUIDFromBytes(content));
-        if (folder.size(name) < 0) {
-            folder.create(name, ByteBuffer.wrap(content));
-        }
-        ObjectNode entry = JsonNodeFactory.instance
+        stored.add(new DeleteFile(
+                store(table, "deletes-nothing", Arrays.copyOf(blobs.array(), blobs.size())), Map.copyOf(rows)));
+        rows.clear();
+        blobs.clear();
+    }
+
+    /** A file of vectors that has none. */
+    static DeleteFile provideBlank(TableInfo table, String stem) {
+        return new DeleteFile(store(table, stem, JsonBuffer.literal("{\"blobs\":[]}")), Map.of());
+    }
+
+    /** Returns the entry for a reply's "delete-files". */
+    private static ObjectNode store(TableInfo table, String stem, byte[] footer) {
+        byte[] content = puffinOf(footer);
+        return JsonNodeFactory.instance
                 .objectNode()
                 .put("spec-id", TableMetadata.specId(table, true))
                 .put("content", "position-deletes")
                 .put("file-format", "puffin")
-                .put("file-path", table.location() + "/" + name)
+                .put("file-path", PlanFiles.provide(table, stem, ".puffin", content))
                 .put("file-size-in-bytes", content.length)
                 .put("record-count", 0);
-        stored.add(new DeleteFile(entry, Map.copyOf(rows)));
-        rows.clear();
-        blobs.clear();
     }
 
     private static byte[] puffinOf(byte[] footer) {

@@ -65,7 +65,7 @@ final class IcebergSchema {
     }
 
     /** Has an entry for each field and each member of a list or map, in the table's order, and then for the dropped ones. */
-    JsonNode nameMapping() {
+    ArrayNode nameMapping() {
         return mapping(columns, ColumnHistory.TOP);
     }
 

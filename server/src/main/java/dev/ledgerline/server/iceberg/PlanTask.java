@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the positions of those that the scan reads, as bits in hexadecimal. Null stands for all
  * @param lists likewise, those in which it reads a list or a map of structs
  * @param namesAreOfVersion whether the filter is known to name the columns of this version
+ * @param guard null if only a handle that the plan suits can have asked for it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PlanTask(
@@ -29,6 +30,7 @@ record PlanTask(
         @Nullable String lists,
         Reader reader,
         boolean namesAreOfVersion,
+        @Nullable HandleGuard guard,
         @Nullable String from,
         @Nullable String to) {
     PlanTask {
@@ -58,7 +60,7 @@ record PlanTask(
     }
 
     PlanTask within(@Nullable String first, @Nullable String end) {
-        return new PlanTask(tableId, version, filter, columns, lists, reader, namesAreOfVersion, first, end);
+        return new PlanTask(tableId, version, filter, columns, lists, reader, namesAreOfVersion, guard, first, end);
     }
 
     KeyRange range() {

@@ -88,6 +88,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 LoadedVersion.requireNoneLost(exchange);
             }
             At loaded = remembered.orElse(name.at());
+            HandleGuard guard = LoadedVersion.guardOf(exchange, request.hasNonNull("snapshot-id"));
             List<PlanTask> pages = table.reading(snapshotOf(request, loaded, OwnSnapshot.of(exchange)), view -> {
                 if (request.hasNonNull("snapshot-id")
                         && view.definition().schemaId() < newest.definition().schemaId()) {
@@ -106,6 +107,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                                 PlanTask.spell(SelectedColumns.withStructLists(request.path("select"), schema)),
                                 reader,
                                 namesAreOfVersion,
+                                guard,
                                 null,
                                 null));
             });
@@ -233,8 +235,11 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         } else if (!checked.misplaced().isEmpty()) {
             deletes = List.of(new DeleteFile(EmptyDeletes.provide(table, shown), checked.misplaced()));
         }
+        HandleGuard guard = page.guard();
+        boolean isEmpty = planned.stream().allMatch(some -> some.rows().isEmpty());
         TaskFormat format = new TaskFormat(
                 fields,
+                guard == null ? HandleGuard.Lead.NONE : guard.provide(shown, page, isEmpty),
                 view.definition(),
                 shown,
                 Residual.of(filter, view.definition()),
@@ -330,7 +335,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
 
     private static final class WithoutFirstComma implements Listing.Source {
         private final Listing.Source source;
-        private boolean dropped;
+        private boolean isListOpening;
 
         WithoutFirstComma(Listing.Source source) {
             this.source = source;
@@ -339,9 +344,11 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         @Override
         public @Nullable ByteBuffer next() {
             ByteBuffer piece = source.next();
-            if (!dropped && piece != null && piece.hasRemaining() && piece.get(piece.position()) == ',') {
-                dropped = true;
-                piece.position(piece.position() + 1);
+            if (piece != null && piece.hasRemaining()) {
+                if (isListOpening && piece.get(piece.position()) == ',') {
+                    piece.position(piece.position() + 1);
+                }
+                isListOpening = piece.get(piece.limit() - 1) == '[';
             }
             return piece;
         }

@@ -163,6 +163,11 @@ final class TableMetadata {
             // Spark checks them all, so a plan that keeps too many files cannot give too many rows.
             specs.addObject().put("spec-id", specId + 1).putArray("fields");
         }
+        if (!audience.isPyIceberg) {
+            specs.addObject()
+                    .put("spec-id", HandleGuard.VERSION.specId(info, info.version()))
+                    .putArray("fields");
+        }
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
         putProperties(metadata.putObject("properties"), stubList != null, audience.isPyIceberg);
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", info.version());
@@ -174,7 +179,11 @@ final class TableMetadata {
     }
 
     private void putProperties(ObjectNode properties, boolean takesAppends, boolean forPyIceberg) {
-        properties.put("schema.name-mapping.default", schema.nameMapping().toString());
+        ArrayNode mapping = schema.nameMapping();
+        if (forPyIceberg) {
+            HandleGuard.addNamesTo(mapping, info);
+        }
+        properties.put("schema.name-mapping.default", mapping.toString());
         // To Iceberg's cleanup every data file would be an orphan.
         properties.put("gc.enabled", "false");
         if (takesAppends) {

@@ -21,11 +21,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Writes files as Iceberg's file scan tasks. Chunks are encoded in parallel and sent in any order, so each task starts
- * with a comma, and {@link ScanPlanning} drops the first one.
+ * with a comma, and {@link ScanPlanning} drops the one that would begin the list.
  */
 final class TaskFormat implements PlanFormat {
     private static final byte[] SIZE = literal(",\"file-size-in-bytes\":");
@@ -57,11 +58,13 @@ final class TaskFormat implements PlanFormat {
 
     /**
      * @param fields those of the reply that precede the tasks, each followed by a comma
+     * @param lead precedes the files' own tasks and deletes
      * @param leftOut the planned files whose footers show that no row of theirs matches
      * @param deletes no data file has more than one
      */
     TaskFormat(
             String fields,
+            HandleGuard.Lead lead,
             TableDefinition table,
             TableInfo newest,
             String residual,
@@ -69,14 +72,14 @@ final class TaskFormat implements PlanFormat {
             CheckedPage checked,
             Map<RunId, RoaringBitmap> leftOut,
             List<DeleteFile> deletes) {
-        this.deletes = deletes;
+        this.deletes = Stream.concat(lead.deletes().stream(), deletes.stream()).toList();
         this.reader = reader;
         this.checked = checked;
         this.leftOut = leftOut;
         this.mostPartitionBytes = RowSizes.of(table, false).mostPartitionBytes();
-        List<JsonNode> entries = deletes.stream().map(DeleteFile::entry).toList();
-        this.header =
-                "{" + fields + (deletes.isEmpty() ? "" : "\"delete-files\":" + entries + ",") + "\"file-scan-tasks\":[";
+        List<JsonNode> entries = this.deletes.stream().map(DeleteFile::entry).toList();
+        this.header = "{" + fields + (entries.isEmpty() ? "" : "\"delete-files\":" + entries + ",")
+                + "\"file-scan-tasks\":[" + lead.task();
         this.partitionTypes = table.partitionColumns().stream().map(Field::type).toList();
         int specId = TableMetadata.specId(newest, reader == Reader.PYICEBERG);
         this.start = startOf(specId);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
@@ -27,6 +28,7 @@ class TableHandleTest {
     private static final String ADMIN_LINE = "admin the-token-of-the-admin\n";
     private static final String[] ADMIN = {"Authorization: Bearer the-token-of-the-admin"};
     private static final String READER = "the-token-of-a-reader";
+    private static final String JAVA = "X-Client-Version: Apache Iceberg";
     private static final String TABLES = "/iceberg/v1/namespaces/default/tables/";
 
     @AutoClose
@@ -98,11 +100,37 @@ class TableHandleTest {
     }
 
     @Test
+    void oneWhoseCookieHasGivenWayFailsOnceALaterVersionWasLoaded() throws IOException {
+        List<Table> tables = Stream.generate(this::load).limit(40).toList();
+        for (Table table : tables) {
+            append();
+            table.refresh();
+        }
+
+        assertThatThrownBy(() -> planned(tables.get(0))).hasStackTraceContaining("Invalid partition specId");
+        assertThat(planned(tables.get(39))).isEqualTo(41);
+    }
+
+    @Test
+    void oneWhoseCookiesAreDroppedMustNameItsVersion() {
+        String shown = "Authorization: Bearer " + handlesToken();
+        append();
+        served.get(TABLES + "t", shown, JAVA).expect(200);
+
+        assertThat(served.send("POST " + TABLES + "t/plan", "{}", shown, JAVA)
+                        .expect(400)
+                        .json()
+                        .toString())
+                .contains("lacks the cookie");
+        assertThat(served.send("POST " + TABLES + "t/plan", "{\"snapshot-id\":2}", shown, JAVA)
+                        .json()
+                        .get("file-scan-tasks"))
+                .hasSize(2);
+    }
+
+    @Test
     void aHandlesTokenAllowsNoMoreThanItsCatalogsAndEndsWithIt() throws IOException {
-        String token = served.get(TABLES + "t", "Authorization: Bearer " + READER, "X-Client-Version: Apache Iceberg")
-                .json()
-                .at("/config/token")
-                .asText();
+        String token = handlesToken();
         String shown = "Authorization: Bearer " + token;
         served.create("t2", ADMIN);
 
@@ -116,6 +144,13 @@ class TableHandleTest {
 
         Files.writeString(served.config().tokenFile(), ADMIN_LINE);
         Served.await("the revocation", () -> served.get(TABLES + "t", shown).status() == 401);
+    }
+
+    private String handlesToken() {
+        return served.get(TABLES + "t", "Authorization: Bearer " + READER, JAVA)
+                .json()
+                .at("/config/token")
+                .asText();
     }
 
     private void append() {

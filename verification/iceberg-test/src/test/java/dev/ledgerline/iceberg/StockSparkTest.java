@@ -636,6 +636,54 @@ class StockSparkTest extends StockSpark {
         assertThat(read(IcebergGenerics.read(loaded), "a")).containsExactly("[1]", "[2]");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOlderTableOfTheSameCatalogFailsUntilItIsRefreshed(boolean isPartitioned) throws Exception {
+        String name = "older_" + isPartitioned;
+        String[] partitionBy = isPartitioned ? new String[] {"part"} : new String[0];
+        append(name, parquet("SELECT 1L AS a, double('NaN') AS part"), partitionBy);
+        Table old = load(name);
+        append(name, parquet("SELECT 2L AS a, 2D AS part"), partitionBy);
+        load(name);
+        Table newer = load(name);
+
+        for (Expression where :
+                List.of(Expressions.alwaysTrue(), Expressions.equal("a", 1L), Expressions.equal("a", 9L))) {
+            assertThatThrownBy(() -> read(IcebergGenerics.read(old).where(where), "a"))
+                    .hasStackTraceContaining("Invalid partition specId");
+        }
+        assertThat(read(
+                        IcebergGenerics.read(old)
+                                .useSnapshot(old.currentSnapshot().snapshotId()),
+                        "a"))
+                .containsExactly("[1]");
+        old.refresh();
+        for (Table table : List.of(old, newer)) {
+            assertThat(read(IcebergGenerics.read(table), "a")).containsExactly("[1]", "[2]");
+            assertThat(table.newScan().planFiles()).hasSize(2);
+            assertThat(read(IcebergGenerics.read(table).where(Expressions.equal("a", 9L)), "a"))
+                    .isEmpty();
+            assertThat(fromArrow(table.newScan().select("a").filter(Expressions.equal("a", 9L))))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aTableThatWasLoadedBeforeADropDoesNotTakeAnEmptyPlanOfTheNext() throws Exception {
+        append("emptied", parquet("SELECT 1L AS a, 1 AS part"), "part");
+        Table loaded = load("emptied");
+        long snapshot = loaded.currentSnapshot().snapshotId();
+        client.table("emptied").drop();
+        append("emptied", parquet("SELECT 2L AS a, 2 AS part"), "part");
+
+        assertThat(same("SELECT * FROM emptied WHERE a = 1")).isEmpty();
+        assertThat(same("SELECT count(*), max(a) FROM emptied WHERE part = 1")).hasSize(1);
+        assertThat(same("SELECT count(*) FROM emptied WHERE part = 1")).containsExactly("[0]");
+        assertThatThrownBy(() ->
+                        read(IcebergGenerics.read(loaded).useSnapshot(snapshot).where(Expressions.equal("a", 1L)), "a"))
+                .hasStackTraceContaining("Invalid partition specId");
+    }
+
     @Test
     void aPartitionWhoseValueIsNaNCanBeRead() throws IOException {
         append(
