@@ -43,7 +43,7 @@ the column and files that do not.
 
 Its own reader fails on files without field ids. It also fails on any filter, since it reads bounds that PyIceberg leaves
 unset for a server's plan. Both are errors and not wrong answers. By its source, a position delete file in ORC would make it fall back on
-PyIceberg, but every PyIceberg user would pay for that trick, and `reader_override="pyiceberg"` does the same.
+PyIceberg, but every PyIceberg user would pay for that trick, and `reader_override="pyiceberg"` does the same. Only a [guarded plan](bugs/iceberg-handle-outlives-a-drop.md) makes it fall back.
 
 ## PyIceberg 0.12
 

@@ -79,7 +79,6 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
 - [A path that format 1 vacuumed can be added without its file](path-vacuumed-in-format-1.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
-- [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
 - [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
@@ -153,6 +152,7 @@ None of these has a test. They come on top of the known issues that have no link
 
 ## Fixed since 0.4.0
 
+- [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
 - [`--newest-by` dropped the fields of a key's earlier updates](newest-by-dropped-partial-updates.md)
 - [Columns in folders' names were lost](folder-columns-were-lost.md)
 - [Doubtful values chose a new column's type](doubtful-values-chose-a-type.md)
