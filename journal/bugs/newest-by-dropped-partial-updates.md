@@ -20,6 +20,8 @@ A source with events has no column of row numbers under the old name, so an olde
 
 **Test.** `FoldedEventsTest` compares a random feed in one file with the same feed in six. The model test merges such feeds too.
 
-**Cost.** A feed of 500,000 whole rows, a tenth of them for one key, went into 200,000 rows on an overloaded machine, old and new alternately: 10.3, 8.0 and 7.5 s before, and 11.7, 10.9 and 11.9 s after, with equal tables. Processor time rose from 12 to 21 s.
+**Cost.** A feed of 500,000 whole rows, a tenth of them for one key, went into 200,000 rows on an overloaded machine, old and new alternately: 16.2, 8.1 and 8.4 s before, and 17.5, 10.3 and 11.6 s after, with equal tables. Processor time rose from 12 to 19 s.
+
+**Tried and failed.** Gathering events with `GROUP BY` cannot spill: 2M events for 500,000 keys ran out of 1 GiB, in which the old code had merged them. A window does it within that.
 
 **Beside it.** The manual's example of `--delete-if` did not compare `seen`, so a late delete removed a newer row. The test uses the new example.

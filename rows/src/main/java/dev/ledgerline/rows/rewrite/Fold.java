@@ -94,7 +94,7 @@ final class Fold {
         String stored =
                 state(columns, column -> "target." + Sql.name(column.name()), column -> "true", true, "false", false);
         String pairs = "(%s) AS target JOIN %s AS source ON %s".formatted(scan, events, sameKey);
-        return fold(pairs, FileScan.ROW_ID + ", " + Events.KEY_NUMBER, columns, alone, "first(" + stored + ")");
+        return fold(pairs, FileScan.ROW_ID + ", " + Events.KEY_NUMBER, columns, alone, stored);
     }
 
     /** A query for each group of {@code source}'s rows in {@code from}, and the {@link #ROW} that they leave. */
@@ -120,11 +120,13 @@ final class Fold {
                 true);
         String step = "CASE coalesce(%s, source.%s) WHEN false THEN %s WHEN true THEN %s ELSE target END"
                 .formatted(verdict, ALONE, written, absent(columns, true));
-        // The lists are made in a query of their own, since a table's alias or column would hide the lambda's
-        // parameters.
-        String lists =
-                "SELECT %1$s, list({%2$s} ORDER BY %3$s) AS ledgerline$events, %4$s AS ledgerline$start FROM %5$s GROUP BY %1$s"
-                        .formatted(group, String.join(", ", event), Events.STEP, start, from);
+        // A window can spill, which a grouped list cannot. Only a group's first row gets the whole list.
+        String lists = """
+                SELECT %1$s, %4$s AS ledgerline$start, list({%2$s}) OVER (PARTITION BY %1$s ORDER BY %3$s
+                  ROWS BETWEEN CURRENT ROW AND CASE WHEN %3$s = 1 THEN %6$s ELSE 0 END FOLLOWING) AS ledgerline$events
+                FROM %5$s QUALIFY %3$s = 1
+                """.formatted(group, String.join(", ", event), Events.STEP, start, from, Integer.MAX_VALUE);
+        // In a query of its own, since a table's alias or column would hide the lambda's parameters.
         return "SELECT %s, list_reduce(ledgerline$events, lambda target, source: %s, ledgerline$start) AS %s FROM (%s)"
                 .formatted(group, step, ROW, lists);
     }
