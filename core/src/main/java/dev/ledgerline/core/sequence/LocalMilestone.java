@@ -22,6 +22,7 @@ final class LocalMilestone {
     private final String location;
     private final Log log;
     private final Predicate<Milestone> isLacking;
+    private volatile long missedVersion = -1;
 
     LocalMilestone(Storage storage, Log log, Predicate<Milestone> isLacking) {
         this.notes = storage.resources().disk().slotNotes();
@@ -51,12 +52,18 @@ final class LocalMilestone {
         Slot.Stamp stamp = new Slot.Stamp(note.term(), note.slotDigest());
         boolean isAtEnd = loaded.slot() == note.slot() && stamp.equals(loaded.stamp());
         if (!isAtEnd && isLacking.test(new Milestone(note.slot(), stamp, note.version(), note.digest()))) {
+            missedVersion = note.version();
             throw new CorruptException(
                     log.nameOf(note.slot()),
                     ("this coordinator has seen it confirmed, at version %d, but the store has lost it or holds an older copy."
                                     + " If it was set back on purpose, stop the coordinator and delete %s")
                             .formatted(note.version(), notes.file()));
         }
+    }
+
+    /** The version for which a load was refused, or -1. */
+    long missedVersion() {
+        return missedVersion;
     }
 
     private boolean isNamed(TableState state) {

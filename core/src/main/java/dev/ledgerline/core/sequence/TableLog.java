@@ -129,6 +129,11 @@ public record TableLog(
         return result.value().get();
     }
 
+    /** The highest version that this process or its local disk knows of, whatever has become of the log. Reads nothing. */
+    public long highestVersionSeen() {
+        return Math.max(head.peek().version(), head.check().localMilestone().missedVersion());
+    }
+
     public Positions positions() {
         return new Positions(name, binding().placement().incarnation(), head);
     }

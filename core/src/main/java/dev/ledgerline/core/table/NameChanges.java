@@ -250,7 +250,7 @@ final class NameChanges {
         }
         TableLog table = holder.table.log();
         return Math.max(
-                table.head().peek().version(), HighestVersion.of(table.storage().store(), table.log(), table.roots()));
+                table.highestVersionSeen(), HighestVersion.of(table.storage().store(), table.log(), table.roots()));
     }
 
     /** Runs {@code change} on what the name stands for, and again while it returns null or that has changed. */

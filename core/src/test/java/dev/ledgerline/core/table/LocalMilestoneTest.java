@@ -142,6 +142,14 @@ class LocalMilestoneTest {
     }
 
     @Test
+    void aRecoveryGoesOnAboveTheLostVersion() {
+        commitAndDie(2);
+        loseLastSlot();
+
+        assertThat(start().ledger.highestVersion(TableFixture.NAME)).isEqualTo(2);
+    }
+
+    @Test
     void anEmptiedStoreIsServed() {
         commitAndDie(2);
         cluster.store.objects().delete(List.copyOf(cluster.store.objects().names()));
