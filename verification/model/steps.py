@@ -135,7 +135,8 @@ class Steps:
             column = PART if key not in rows else self.random.choice([PART, ANCHOR])
             value = self.random.choice(self._values(column))
             given = {PART.name: value} if column == PART else {"box": {ANCHOR.name.removeprefix(BOX): value}}
-            events.append(json.dumps({ID.name: key, "seq": number, "op": op} | given))
+            # The model has no null struct, and an empty one changes no field.
+            events.append(json.dumps({ID.name: key, "seq": number, "op": op, "box": {}} | given))
             if op == "delete":
                 rows.pop(key, None)
             elif op == "set":
