@@ -90,7 +90,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.13C</forkCount>
-          <argLine>-Xmx2g -XX:TieredStopAtLevel=1 --add-opens=java.base/java.lang=ALL-UNNAMED
+          <argLine>-Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=192m
+            --add-opens=java.base/java.lang=ALL-UNNAMED
             --add-opens=java.base/java.lang.invoke=ALL-UNNAMED --add-opens=java.base/java.net=ALL-UNNAMED
             --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=java.base/java.util=ALL-UNNAMED
             --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/sun.util.calendar=ALL-UNNAMED</argLine>

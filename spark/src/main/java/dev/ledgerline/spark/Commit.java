@@ -14,10 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
-import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.util.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,22 +150,8 @@ record Commit(
         return folded(onExecutors(groups, group -> new TableStore(target).fold(group.change())));
     }
 
-    /** The inputs go as bytes, since Kryo takes no records. So do the results, for the reason in {@link Handle#toMessage}. */
-    private static <T> List<Change> onExecutors(List<T> inputs, Function<T, Handle> job) {
-        if (inputs.isEmpty()) {
-            return List.of();
-        }
-        JavaSparkContext spark =
-                JavaSparkContext.fromSparkContext(SparkSession.active().sparkContext());
-        return spark
-                .parallelize(inputs.stream().map(Utils::serialize).toList(), inputs.size())
-                .map(input -> job.call(Utils.deserialize(input, Commit.class.getClassLoader()))
-                        .change()
-                        .toBytes())
-                .collect()
-                .stream()
-                .map(Change::fromBytes)
-                .toList();
+    private static <T> List<Change> onExecutors(List<T> inputs, Function<T, Handle> task) {
+        return Handle.fromExecutors(inputs, task).stream().map(Handle::change).toList();
     }
 
     private static Handle remove(Slice slice, PartitionFilter partitions) {

@@ -7,8 +7,10 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.execution.datasources.DataSourceStrategy$;
 import org.apache.spark.sql.internal.connector.PredicateUtils;
 import org.apache.spark.sql.sources.AlwaysFalse;
 import org.apache.spark.sql.sources.AlwaysTrue;
@@ -33,6 +35,7 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.TimestampNTZType;
 import org.apache.spark.sql.types.TimestampType;
 import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.OptionConverters;
 
 /** Turns Spark's filters into a plan's SQL. A filter is translated exactly or not at all, so NOT stays safe. */
 final class Conditions {
@@ -67,6 +70,13 @@ final class Conditions {
     /** Spark pads what it reads of a CHAR column, so what is stored may differ from what is compared. */
     private boolean testsPaddedColumn(Filter filter) {
         return Stream.of(filter.v2references()).anyMatch(path -> layout.isPadded(path[0]));
+    }
+
+    /** Leaves out the tests that no filter can state. */
+    static Filter[] filtersOf(Stream<Expression> tests) {
+        return tests.map(test -> FixedSettings.apply(() -> DataSourceStrategy$.MODULE$.translateFilter(test, true)))
+                .flatMap(filter -> OptionConverters.toJava(filter).stream())
+                .toArray(Filter[]::new);
     }
 
     private static Filter[] filtersOf(Predicate[] predicates) {

@@ -72,6 +72,10 @@ record Effect(
         return new Effect(operation, null, partitions, inserts, read, isSerializable, remedy, kept, how);
     }
 
+    Effect within(PartitionFilter exact) {
+        return new Effect(operation, replaced, exact, inserts, read, isSerializable, remedy, kept, marks);
+    }
+
     Effect of(KeptRows rows) {
         return new Effect(operation, replaced, partitions, inserts, read, isSerializable, remedy, rows, marks);
     }
@@ -97,8 +101,10 @@ record Effect(
     }
 
     private static @Nullable String ifShort(@Nullable String condition) {
-        return condition != null && condition.getBytes(UTF_8).length <= LONGEST_STATED_CONDITION_BYTES
-                ? condition
-                : null;
+        return condition != null && canState(condition) ? condition : null;
+    }
+
+    static boolean canState(String condition) {
+        return condition.getBytes(UTF_8).length <= LONGEST_STATED_CONDITION_BYTES;
     }
 }

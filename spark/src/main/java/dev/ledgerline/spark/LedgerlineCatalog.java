@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
@@ -96,9 +97,19 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public Table loadTable(Identifier table, Set<TableWritePrivilege> privileges) throws NoSuchTableException {
         Replanning.install();
-        return Set.of(TableWritePrivilege.INSERT).containsAll(privileges)
-                ? load(table, LedgerlineTable.Purpose.WRITE)
-                : loadHeld(table);
+        if (Set.of(TableWritePrivilege.INSERT).containsAll(privileges)) {
+            return load(table, LedgerlineTable.Purpose.WRITE);
+        }
+        ResolveOverwrites.noteCaller();
+        return loadHeld(table);
+    }
+
+    Optional<LedgerlineTable> findToOverwrite(Identifier table) {
+        try {
+            return Optional.of(loadHeld(table));
+        } catch (NoSuchTableException e) {
+            return Optional.empty();
+        }
     }
 
     /** The target of a statement that may remove files. */

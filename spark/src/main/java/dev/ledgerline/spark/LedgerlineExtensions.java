@@ -30,6 +30,8 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
         if (EXTENDED.add(extensions)) {
             extensions.injectHintResolutionRule(StatedOptions::new);
             extensions.injectHintResolutionRule(session -> new Variables.InValues());
+            extensions.injectResolutionRule(ResolveOverwrites::new);
+            extensions.injectPreCBORule(session -> new PlanReplaceWhere());
             extensions.injectOptimizerRule(session -> new TargetCopies());
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
             extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());
@@ -64,6 +66,11 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
                     "hintResolutionRules",
                     analyzer.hintResolutionRules()
                             .concat(Trees.seq(List.of(new StatedOptions(session), new Variables.InValues()))),
+                    true);
+            FieldUtils.writeField(
+                    analyzer,
+                    "extendedResolutionRules",
+                    analyzer.extendedResolutionRules().concat(Trees.seq(List.of(new ResolveOverwrites(session)))),
                     true);
             FieldUtils.writeField(state, "sqlParser", new EmptyNamespaceParser(state.sqlParser()), true);
             FieldUtils.writeField(

@@ -27,7 +27,6 @@ import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.RowLevelOperationBuilder;
 import org.apache.spark.sql.connector.write.RowLevelOperationInfo;
-import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
@@ -227,6 +226,7 @@ final class LedgerlineTable
                 TableCapability.STREAMING_WRITE,
                 TableCapability.TRUNCATE,
                 TableCapability.OVERWRITE_BY_FILTER,
+                TableCapability.OVERWRITE_DYNAMIC,
                 TableCapability.AUTOMATIC_SCHEMA_EVOLUTION);
     }
 
@@ -256,7 +256,7 @@ final class LedgerlineTable
     }
 
     @Override
-    public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    public LedgerlineWrite newWriteBuilder(LogicalWriteInfo info) {
         requirePresent();
         return new LedgerlineWrite(this, info, Transaction::append);
     }

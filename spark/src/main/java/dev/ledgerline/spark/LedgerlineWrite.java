@@ -1,9 +1,12 @@
 package dev.ledgerline.spark;
 
+import org.apache.spark.sql.sources.Filter;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.core.vacuum.WrittenFolder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -20,9 +23,9 @@ import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
 import org.apache.spark.sql.connector.write.RequiresDistributionAndOrdering;
-import org.apache.spark.sql.connector.write.SupportsOverwriteV2;
+import org.apache.spark.sql.connector.write.SupportsDynamicOverwrite;
+import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.Write;
-import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
 import org.apache.spark.sql.connector.write.streaming.StreamingWrite;
@@ -30,44 +33,55 @@ import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.jspecify.annotations.Nullable;
 
 /** One write, on the driver. Executors each write files and a run; one commit then names the runs. */
-final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistributionAndOrdering {
+final class LedgerlineWrite implements SupportsTruncate, SupportsDynamicOverwrite, RequiresDistributionAndOrdering {
     private final LedgerlineTable table;
     private final LogicalWriteInfo info;
     private final Function<Transaction, Effect> effect;
-    private final boolean overwrites;
+
+    /** Decides in place of the effect, if there is one. */
+    private final @Nullable Overwrite overwrite;
 
     /** @param effect asked when a batch commits */
     LedgerlineWrite(LedgerlineTable table, LogicalWriteInfo info, Function<Transaction, Effect> effect) {
-        this(table, info, effect, false);
+        this(table, info, effect, null);
         Options.requireForWrite(info.options());
     }
 
     private LedgerlineWrite(
-            LedgerlineTable table, LogicalWriteInfo info, Function<Transaction, Effect> effect, boolean overwrites) {
-        this.overwrites = overwrites;
+            LedgerlineTable table,
+            LogicalWriteInfo info,
+            Function<Transaction, Effect> effect,
+            @Nullable Overwrite overwrite) {
         this.table = table;
         this.info = info;
         this.effect = effect;
+        this.overwrite = overwrite;
     }
 
-    /** Refuses here, since Spark's own refusal gives no reason. */
     @Override
-    public boolean canOverwrite(Predicate[] predicates) {
-        if (!table.canDeleteWhere(new PlainPredicates(table.layout()).of(predicates))) {
-            throw LedgerlineException.badRequest(
-                    "An overwrite's condition may only compare partition columns with values."
-                            + " Use DELETE or MERGE for any other.");
+    public LedgerlineWrite truncate() {
+        return statically(new Overwrite.All());
+    }
+
+    LedgerlineWrite replaceWhere(org.apache.spark.sql.catalyst.expressions.Expression condition) {
+        return statically(new ReplaceWhere(condition, table.layout()));
+    }
+
+    private LedgerlineWrite statically(Overwrite replaced) {
+        if (!table.layout().partitionBy().isEmpty()) {
+            Options.requireForStaticOverwrite(info.options());
         }
-        return true;
+        return new LedgerlineWrite(table, info, effect, replaced);
     }
 
+    /** An unpartitioned table is replaced whole, even by no rows. */
     @Override
-    public WriteBuilder overwrite(Predicate[] predicates) {
-        return new LedgerlineWrite(
-                table,
-                info,
-                transaction -> transaction.overwrite(new PlainPredicates(table.layout()).of(predicates)),
-                true);
+    public LedgerlineWrite overwriteDynamicPartitions() {
+        if (table.layout().partitionBy().isEmpty()) {
+            return truncate();
+        }
+        Options.requireForDynamicOverwrite(info.options());
+        return new LedgerlineWrite(table, info, effect, new DynamicOverwrite(table.layout()));
     }
 
     @Override
@@ -103,12 +117,21 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
     @Override
     public StreamingWrite toStreaming() {
-        if (overwrites) {
+        if (overwrite != null) {
             throw LedgerlineException.badRequest(
                     "A stream can only append to a Ledgerline table. Use foreachBatch for anything else.");
         }
         Options.requireForStream(info.options());
         return new Job(null);
+    }
+
+    private Effect decide(Transaction transaction, Overwrite.Scope scope) {
+        Conditions conditions = new Conditions(table.layout());
+        Predicate[] planned = scope.planned().stream()
+                .filter(filter -> conditions.toSql(new Filter[] {filter}) != null)
+                .map(Filter::toV2)
+                .toArray(Predicate[]::new);
+        return transaction.overwrite(planned).within(scope.partitions());
     }
 
     private final class Job implements BatchWrite, StreamingWrite {
@@ -120,6 +143,7 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
         private volatile @Nullable WrittenFolder folder;
         private volatile @Nullable Position start;
+        private volatile @Nullable TaskWriters writers;
 
         Job(@Nullable Transaction transaction) {
             this.transaction = transaction;
@@ -133,7 +157,9 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
         @Override
         public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo tasks) {
             beginWriting();
-            return TaskWriters.of(table, info.options());
+            TaskWriters files = TaskWriters.of(table, info.options());
+            writers = files;
+            return overwrite == null ? files : new Overwrite.Writers(files, overwrite);
         }
 
         @Override
@@ -156,9 +182,16 @@ final class LedgerlineWrite implements SupportsOverwriteV2, RequiresDistribution
 
         @Override
         public void commit(WriterCommitMessage[] results) {
-            Effect decided = effect.apply(Objects.requireNonNull(transaction));
+            List<Handle> written = new ArrayList<>(Handle.among(results));
+            Objects.requireNonNull(transaction);
+            Overwrite.Outcome outcome = overwrite == null
+                    ? new Overwrite.Outcome(effect.apply(transaction), List.of())
+                    : overwrite.complete(
+                            decide(transaction, overwrite.scope(written)), Objects.requireNonNull(writers));
+            Effect decided = outcome.effect();
+            written.addAll(outcome.more());
             triedEpoch = 0L;
-            if (new Commit(table.ref(), decided, Handle.among(results), folder, null)
+            if (new Commit(table.ref(), decided, written, folder, null)
                     .apply(CommitOptions.NONE.withStoredAfter(start))) {
                 table.markWritten();
             } else {

@@ -4,14 +4,22 @@ import dev.ledgerline.api.LedgerlineException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Refuses the options that would be ignored. Other formats have some that narrow a read or an overwrite, or make a
  * repeat harmless, and a job that went on without them would lose or double rows.
  */
 final class Options {
+    static final String REPLACE_WHERE = "replaceWhere";
+    static final String OVERWRITE_MODE = "partitionOverwriteMode";
+    static final String STATIC = "static";
+    private static final String DYNAMIC = "dynamic";
+
     private static final String CHANGE_FEED = "readChangeFeed";
     private static final List<String> OF_SCANS = List.of("filesPerTask");
     private static final List<String> OF_RANGES =
@@ -27,6 +35,44 @@ final class Options {
     private static final String INTERNAL_PREFIX = "__";
 
     private Options() {}
+
+    static CaseInsensitiveStringMap of(scala.collection.Map<String, String> options) {
+        return new CaseInsensitiveStringMap(CollectionConverters.asJava(options));
+    }
+
+    /** SQL puts them on the table, and a frame's writer on the command. */
+    static CaseInsensitiveStringMap of(OverwriteByExpression command, DataSourceV2Relation target) {
+        return command.writeOptions().isEmpty() ? target.options() : of(command.writeOptions());
+    }
+
+    /** The option goes before the session's setting. */
+    static boolean overwritesDynamically(CaseInsensitiveStringMap options) {
+        String mode = options.getOrDefault(
+                OVERWRITE_MODE, SQLConf.get().partitionOverwriteMode().toString());
+        if (!mode.equalsIgnoreCase(STATIC) && !mode.equalsIgnoreCase(DYNAMIC)) {
+            throw LedgerlineException.badRequest(
+                    OVERWRITE_MODE + " is static or dynamic, not '" + mode + "'. Nothing was written.");
+        }
+        return mode.equalsIgnoreCase(DYNAMIC);
+    }
+
+    static void requireForStaticOverwrite(CaseInsensitiveStringMap options) {
+        if (options.containsKey(OVERWRITE_MODE) && overwritesDynamically(options)) {
+            throw LedgerlineException.badRequest(
+                    "This write replaces the whole table or the rows of a condition, and so"
+                            + " cannot have the option " + OVERWRITE_MODE
+                            + " = dynamic. Nothing was written. Leave it out, or"
+                            + " use writeTo(table).overwritePartitions().");
+        }
+    }
+
+    static void requireForDynamicOverwrite(CaseInsensitiveStringMap options) {
+        if (Boolean.parseBoolean(options.get("overwriteSchema"))) {
+            throw LedgerlineException.badRequest("A dynamic overwrite keeps other partitions, and so cannot have the"
+                    + " option overwriteSchema. Nothing was written. Leave it out, or give " + OVERWRITE_MODE
+                    + " = static.");
+        }
+    }
 
     /** Spark itself turns the two options for time travel into the version that it loads. */
     static void requireForRead(CaseInsensitiveStringMap options) {
@@ -78,12 +124,17 @@ final class Options {
 
     /** Also for the scan of a statement's target, to which Spark gives the same options. */
     static void requireForWrite(CaseInsensitiveStringMap options) {
+        if (options.containsKey(REPLACE_WHERE)) {
+            throw LedgerlineException.badRequest(
+                    "The option " + REPLACE_WHERE + " needs an overwrite that is not"
+                            + " dynamic and has no other condition. Nothing was written. Use writeTo(table).overwrite(condition).");
+        }
         require(
                 options,
-                Stream.of(OF_FILES, OF_TRANSACTIONS, OF_STREAMS, OF_SCHEMAS, OF_SCANS),
+                Stream.of(OF_FILES, OF_TRANSACTIONS, OF_STREAMS, OF_SCHEMAS, OF_SCANS, List.of(OVERWRITE_MODE)),
                 "write",
-                "Nothing was written. It has compression, maxRecordsPerFile, readVersion and isolation. To overwrite"
-                        + " some partitions, use writeTo(table).overwrite(condition).");
+                "Nothing was written. It has compression, maxRecordsPerFile, readVersion, isolation, " + REPLACE_WHERE
+                        + " and " + OVERWRITE_MODE + ".");
     }
 
     static void requireForStream(CaseInsensitiveStringMap options) {
@@ -111,8 +162,7 @@ final class Options {
     }
 
     private static boolean statesTheDefault(Map.Entry<String, String> option) {
-        return (option.getKey().equalsIgnoreCase("partitionOverwriteMode")
-                        && "static".equalsIgnoreCase(option.getValue()))
+        return (option.getKey().equalsIgnoreCase(OVERWRITE_MODE) && STATIC.equalsIgnoreCase(option.getValue()))
                 || (option.getKey().equalsIgnoreCase(CHANGE_FEED) && "false".equalsIgnoreCase(option.getValue()));
     }
 }

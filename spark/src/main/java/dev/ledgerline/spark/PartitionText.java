@@ -33,6 +33,11 @@ final class PartitionText {
         return text.toString();
     }
 
+    /** Any value, for a message. */
+    static String show(Object value, StructField column) {
+        return cast(value, column.dataType(), DataTypes.StringType).toString();
+    }
+
     private static Object cast(Object value, DataType from, DataType to) {
         return FixedSettings.apply(() ->
                 new Cast(new Literal(value, from), to, Option.apply("UTC"), EvalMode.ANSI()).eval(InternalRow.empty()));

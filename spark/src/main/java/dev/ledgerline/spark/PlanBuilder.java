@@ -12,7 +12,6 @@ import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.SupportsPushDownAggregates;
 import org.apache.spark.sql.connector.read.SupportsPushDownLimit;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
-import org.apache.spark.sql.execution.datasources.DataSourceStrategy$;
 import org.apache.spark.sql.internal.connector.SupportsPushDownCatalystFilters;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataType;
@@ -23,7 +22,6 @@ import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.Seq;
-import scala.jdk.javaapi.OptionConverters;
 
 /** Collects the filters, columns, aggregation and limit that Spark pushes down. */
 final class PlanBuilder
@@ -72,8 +70,8 @@ final class PlanBuilder
      */
     @Override
     public Seq<Expression> pushFilters(Seq<Expression> tests) {
-        filters = translate(Trees.list(tests).stream());
-        inWholeMilliseconds = translate(
+        filters = Conditions.filtersOf(Trees.list(tests).stream());
+        inWholeMilliseconds = Conditions.filtersOf(
                 Trees.list(tests).stream().filter(test -> !test.exists(PlanBuilder::isFinerThanMilliseconds)));
         if (!isPlainRead()
                 || filters.length < tests.size()
@@ -107,12 +105,6 @@ final class PlanBuilder
     public boolean pushLimit(int limit) {
         needsFewRows = limit <= FEW_ROWS;
         return needsFewRows;
-    }
-
-    private static Filter[] translate(Stream<Expression> tests) {
-        return tests.map(test -> FixedSettings.apply(() -> DataSourceStrategy$.MODULE$.translateFilter(test, true)))
-                .flatMap(filter -> OptionConverters.toJava(filter).stream())
-                .toArray(Filter[]::new);
     }
 
     /** Spark rounds such a time down to compare it with a row group of milliseconds, and so skips rows that match. */

@@ -9,7 +9,6 @@ import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableInfo;
-import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 
@@ -107,8 +106,7 @@ abstract sealed class Staged implements StagedTable, SupportsWrite {
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
             hasQuery = true;
-
-            return new LedgerlineWrite(table, info, transaction -> transaction.overwrite(new Predicate[0]));
+            return table.newWriteBuilder(info).truncate();
         }
 
         @Override

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkEnv;
@@ -52,6 +53,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private final FooterStatistics footers;
     private final Conformance conformance;
     private final List<ValueCheck> checks;
+    private final Consumer<InternalRow> rowCheck;
+    private final boolean reportsPartitions;
     private final StructType partitionSchema;
     private final UnsafeProjection partitionOf;
     /** Null if the table has no CHAR column. */
@@ -75,6 +78,12 @@ final class TaskWriter implements DataWriter<InternalRow> {
     private long rows;
 
     TaskWriter(TaskWriters settings) {
+        this(settings, row -> {}, false);
+    }
+
+    TaskWriter(TaskWriters settings, Consumer<InternalRow> rowCheck, boolean reportsPartitions) {
+        this.rowCheck = rowCheck;
+        this.reportsPartitions = reportsPartitions;
         StructType schema = settings.layout().schema();
         this.settings = settings;
         this.table = settings.parsedDefinition();
@@ -102,6 +111,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
     @Override
     public void write(InternalRow given) throws IOException {
+        rowCheck.accept(given);
         InternalRow row = unpadded == null ? given : unpadded.apply(given);
         UnsafeRow key = partitionOf.apply(row);
         OutputWriter out = file;
@@ -129,7 +139,8 @@ final class TaskWriter implements DataWriter<InternalRow> {
         return file;
     }
 
-    private void finishFile() throws IOException {
+    /** The next row begins another. */
+    void finishFile() throws IOException {
         if (!closeFile()) {
             return;
         }
@@ -206,7 +217,16 @@ final class TaskWriter implements DataWriter<InternalRow> {
                         add.stats(),
                         add.keys(),
                         true)));
-        return new Handle(runs.change(), notes).toMessage();
+        return new Handle(runs.change(), notes, reportsPartitions ? partitions() : List.of()).toMessage();
+    }
+
+    private List<List<@Nullable String>> partitions() {
+        return written.stream()
+                .map(add -> settings.layout().partitionBy().stream()
+                        .<@Nullable String>map(add.partitionValues()::get)
+                        .toList())
+                .distinct()
+                .toList();
     }
 
     @Override

@@ -41,6 +41,17 @@ class LateJarTest extends OnSpark {
     }
 
     @Test
+    void anOverwriteHasItsCondition() {
+        assertWorksWithoutTheExtension("late_where", session -> session.range(1, 2)
+                .write()
+                .mode("overwrite")
+                .option("replaceWhere", "id > 0")
+                .saveAsTable("ledger.late_where"));
+
+        assertThat(number("SELECT count(*) FROM ledger.late_where")).isEqualTo(2);
+    }
+
+    @Test
     void theSessionsCatalogListsTheTables() {
         assertWorksWithoutTheExtension("late_list", session -> session.catalog().listTables("ledger", "late_list"));
         assertWorksWithoutTheExtension("late_use", session -> {
@@ -52,7 +63,8 @@ class LateJarTest extends OnSpark {
     /** The driver then reads a task's result with a class loader that has other copies of them, or none. */
     @Test
     void aTasksResultHoldsNoneOfTheConnectorsClasses() {
-        byte[] sent = SerializationUtils.serialize(new Handle(Change.EMPTY, List.of("note")).toMessage());
+        byte[] sent = SerializationUtils.serialize(
+                new Handle(Change.EMPTY, List.of("note"), List.of(List.of("a"))).toMessage());
 
         assertThat(new String(sent, StandardCharsets.ISO_8859_1)).doesNotContain("ledgerline");
         WriterCommitMessage received = SerializationUtils.deserialize(sent);

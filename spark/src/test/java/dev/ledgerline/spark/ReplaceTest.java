@@ -43,16 +43,6 @@ class ReplaceTest extends OnSpark {
     }
 
     @Test
-    void aConditionChoosesWhatIsRemovedAndNotWhatIsInserted() {
-        sql(
-                "CREATE TABLE ledger.beyond (id INT, p INT) PARTITIONED BY (p)",
-                "INSERT INTO ledger.beyond VALUES (1, 1), (2, 2)",
-                "INSERT INTO ledger.beyond REPLACE WHERE p = 1 VALUES (3, 1), (4, 2)");
-
-        assertThat(ReadsOfTheTargetTest.ids("ledger.beyond")).containsExactlyInAnyOrder(2, 3, 4);
-    }
-
-    @Test
     void everyWayToReplaceATableIsOneCommitThatKeepsItsHistory() throws Exception {
         create("again");
         TableInfo before = client.table("again").describe();
@@ -204,34 +194,29 @@ class ReplaceTest extends OnSpark {
     }
 
     @Test
-    void anOverwriteIsRefusedUnlessAllOfItsConditionSelectsPartitions() {
+    void anOverwriteHonoursThePartsOfItsConditionThatNoPlanCanState() {
         create("where");
 
-        for (String condition : List.of("id = 1", "id % 2 = 0", "upper(part) = 'A'", "part = 'a' OR id % 2 = 0")) {
-            assertRefused(
-                    "where",
-                    "overwrite",
-                    () -> sql("INSERT INTO ledger.where REPLACE WHERE " + condition + " SELECT 9, 'a'"));
-        }
-        sql("INSERT INTO ledger.where REPLACE WHERE part = 'a' OR part = 'b' SELECT 9, 'a'");
+        sql("INSERT INTO ledger.where REPLACE WHERE upper(part) = 'A' OR id % 2 = 0 SELECT 9, 'a'");
 
         assertThat(ids("where")).containsExactly(3, 9);
     }
 
-    @ParameterizedTest
-    @CsvSource({"replaceWhere, part = 'a'", "partitionOverwriteMode, dynamic", "txnAppId, loader"})
-    void aWriteOptionThatWouldBeIgnoredIsRefused(String option, String value) {
-        create(option);
+    @Test
+    void aWriteOptionThatWouldBeIgnoredIsRefused() {
+        create("ignored");
+        String table = "ledger.ignored";
         Dataset<Row> row = spark.sql("SELECT 9 id, 'a' part");
+        var repeatable = row.write().mode("overwrite").option("txnAppId", "loader");
 
-        assertRefused(
-                option,
-                option,
-                () -> row.write().mode("overwrite").option(option, value).insertInto("ledger." + option));
-        assertRefused(
-                option,
-                option,
-                () -> row.write().mode("overwrite").option(option, value).saveAsTable("ledger." + option));
+        assertRefused("ignored", "txnAppId", () -> repeatable.insertInto(table));
+        assertRefused("ignored", "txnAppId", () -> repeatable.saveAsTable(table));
+        assertRefused("ignored", "replaceWhere", () -> row.writeTo(table)
+                .option("replaceWhere", "part = 'a'")
+                .append());
+        assertRefused("ignored", "partitionOverwriteMode", () -> row.writeTo(table)
+                .option("partitionOverwriteMode", "dynamic")
+                .createOrReplace());
     }
 
     @Test
@@ -250,8 +235,5 @@ class ReplaceTest extends OnSpark {
                 "CREATE OR REPLACE TABLE ledger.other (id INT CHECK (id > 0), part STRING)", "onstraint");
 
         causes.forEach((statement, cause) -> assertRefused("other", cause, () -> sql(statement)));
-        assertRefused("other", "dynamic", () -> spark.sql("SELECT 9 id, 'a' part")
-                .writeTo("ledger.other")
-                .overwritePartitions());
     }
 }

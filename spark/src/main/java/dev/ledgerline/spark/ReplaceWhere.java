@@ -1,0 +1,105 @@
+package dev.ledgerline.spark;
+
+import dev.ledgerline.api.LedgerlineException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.BasePredicate;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Predicate;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * Replaces the rows that meet a condition, and takes no others, so that a repeat changes nothing.
+ *
+ * @param condition over the table's columns, by their own names
+ */
+record ReplaceWhere(Expression condition, Layout layout) implements Overwrite {
+    private static final int LONGEST_SHOWN_VALUE = 100;
+
+    @Override
+    public Scope scope(List<Handle> written) {
+        List<Expression> ofPartitions = conjuncts(condition)
+                .filter(this::testsOnlyPartitions)
+                .map(this::padded)
+                .toList();
+        return new Scope(List.of(Conditions.filtersOf(conjuncts(condition))), PartitionFilter.of(ofPartitions, layout));
+    }
+
+    /** A test of other columns can split a file. */
+    @Override
+    public Outcome complete(Effect effect, TaskWriters writers) {
+        if (testsOnlyPartitions(condition)) {
+            return new Outcome(effect, List.of());
+        }
+        FileSelection files = Objects.requireNonNull(effect.replaced());
+        RowRemoval removal = RowRemoval.of(this, effect.partitions(), writers);
+        return new Outcome(effect.marking(Effect.Marks.NONE), Handle.fromExecutors(files.slices(), removal::apply));
+    }
+
+    @Override
+    public Consumer<InternalRow> newRowCheck() {
+        StructType columns = layout.schema();
+        BasePredicate test = newTest(columns);
+        return row -> {
+            if (!test.eval(row)) {
+                throw LedgerlineException.badRequest(
+                        "A new row with " + testedValues(row)
+                                + " does not meet the overwrite's condition " + condition.sql()
+                                + ", so a repeat would double it. Nothing was committed. Filter the rows, or widen the condition.");
+            }
+        };
+    }
+
+    /** For rows of these columns. A null counts as false. */
+    BasePredicate newTest(StructType columns) {
+        return Predicate.create(padded(condition)
+                .transformUp(Trees.each(
+                        Attribute.class,
+                        column -> new BoundReference(columns.fieldIndex(column.name()), column.dataType(), true))));
+    }
+
+    List<String> testedColumns() {
+        return columnsOf(condition);
+    }
+
+    private String testedValues(InternalRow row) {
+        StructType columns = layout.schema();
+        return testedColumns().stream()
+                .map(name -> {
+                    int position = columns.fieldIndex(name);
+                    String text = row.isNullAt(position)
+                            ? "NULL"
+                            : PartitionText.show(
+                                    row.get(position, columns.apply(name).dataType()), columns.apply(name));
+                    return name + " = " + text.substring(0, Math.min(text.length(), LONGEST_SHOWN_VALUE));
+                })
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    private boolean testsOnlyPartitions(Expression test) {
+        return layout.partitionBy().containsAll(columnsOf(test));
+    }
+
+    private Expression padded(Expression test) {
+        return test.transformUp(Trees.each(Attribute.class, column -> PaddedRows.padded(column, layout)));
+    }
+
+    private static List<String> columnsOf(Expression test) {
+        return Trees.list(test.references().toSeq()).stream()
+                .map(Attribute::name)
+                .toList();
+    }
+
+    private static Stream<Expression> conjuncts(Expression test) {
+        return test instanceof And both
+                ? Stream.concat(conjuncts(both.left()), conjuncts(both.right()))
+                : Stream.of(test);
+    }
+}
