@@ -14,4 +14,4 @@ Fixed. Shown by `verification/finds/clients/60` and `61`.
 
 **Cost.** Each list of files is sorted.
 
-**Not checked.** The order of files in a feed of changes, and whether a checkpoint moves the bounds of a large plan's ranges between two actions.
+**Not checked.** The order of files in a feed of changes. [The bounds of a large plan's ranges](splits-moved-with-a-checkpoint.md) moved too.

@@ -106,7 +106,10 @@ public final class Planner implements AutoCloseable {
         }
     }
 
-    /** Ranges of about {@code filesPerSplit} files: at least one range, and at most {@link #MAX_SPLITS} or what memory holds. */
+    /**
+     * Equal ranges of up to {@code filesPerSplit} files: at least one range, and at most {@link #MAX_SPLITS} or what memory
+     * holds. Any layout of the same files gives the same.
+     */
     public Splits splitEvery(List<MaskedRun> files, Condition condition, long filesPerSplit) {
         if (filesPerSplit < 1) {
             throw LedgerlineException.badRequest("filesPerSplit must be at least 1, not " + filesPerSplit + ".");
@@ -114,7 +117,9 @@ public final class Planner implements AutoCloseable {
         try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             Splitter splitter = new Splitter(pruner, budget);
             long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit));
-            return new Splits(planned, splitter.cutAtMost(splitCount(planned, filesPerSplit)));
+            return new Splits(
+                    planned,
+                    splitter.cutExactly(splitCount(planned, filesPerSplit), files, () -> select(files, condition)));
         }
     }
 

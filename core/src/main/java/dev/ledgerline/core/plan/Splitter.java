@@ -7,16 +7,21 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Prefetch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Cuts a plan into key ranges at the quantiles of a sample of its paths. The sample is every n-th file, and n doubles
- * whenever there are too many, so one pass in bounded memory is enough for a plan of any size.
+ * whenever there are too many, so one pass in bounded memory is enough for a plan of any size. The sample depends on how
+ * the files lie in runs, so cuts that must be repeatable are then moved to the plan's exact quantiles.
  */
 final class Splitter {
     /** Keeps ranges within a few percent of each other. */
@@ -25,6 +30,7 @@ final class Splitter {
     /** Beyond this many, more samples are not worth their reads. */
     private static final int AMPLE_SAMPLES = 1 << 16;
 
+    private static final String WORK = "splitting a plan";
     private static final int BYTES_PER_SAMPLE = 32;
     private static final int SAMPLES_PER_READ = 512;
 
@@ -75,25 +81,54 @@ final class Splitter {
 
     /** After {@link #survey}. With fewer files than ranges, some ranges are empty. */
     List<KeyRange> cut(int ranges) {
-        try (Reservation memory = budget.reserve(Use.PLAN, "splitting a plan", 0)) {
-            return cutAt(samplePaths(ranges, memory), ranges);
-        }
-    }
-
-    /** After {@link #survey}: up to {@code ranges}, and no more than there is memory for. */
-    List<KeyRange> cutAtMost(int ranges) {
-        try (Reservation memory = budget.reserve(Use.PLAN, "splitting a plan", 0)) {
+        try (Reservation memory = budget.reserve(Use.PLAN, WORK, 0)) {
             byte[][] paths = samplePaths(ranges, memory);
-            long affordable = budget.shareBytes(Use.PLAN) / 2 / (BYTES_PER_SAMPLE + longestPathBytes);
-            return cutAt(paths, (int) Math.max(1, Math.min(Math.min(ranges, paths.length), affordable)));
+            return between(LongStream.range(1, ranges)
+                    .mapToObj(i -> paths.length == 0 ? "" : new String(paths[(int) (i * paths.length / ranges)], UTF_8))
+                    .toList());
         }
     }
 
-    private static List<KeyRange> cutAt(byte[][] paths, int ranges) {
+    /**
+     * After {@link #survey}: up to {@code ranges}, and no more than there is memory for. They depend on the planned paths
+     * alone.
+     *
+     * @param planned gives the plan's rows in each of {@code files}
+     */
+    List<KeyRange> cutExactly(int ranges, List<MaskedRun> files, Supplier<List<RoaringBitmap>> planned) {
+        if (ranges == 1) {
+            return List.of(KeyRange.ALL);
+        }
+        long rows = files.stream().mapToLong(run -> run.run().rows()).sum();
+        try (Reservation bitmaps = budget.reserve(Use.PLAN, WORK, Math.min(rows / Byte.SIZE, seen * Short.BYTES));
+                Reservation memory = budget.reserve(Use.PLAN, WORK, 0)) {
+            PathRanks ranks = new PathRanks(files, planned.get(), samplePaths(ranges, memory));
+            for (int count = ranges; ; count /= 2) {
+                String[] bounds = new String[count - 1];
+                if (findBounds(ranks, bounds)) {
+                    return between(Arrays.asList(bounds));
+                }
+            }
+        }
+    }
+
+    /** Returns false if they would take too much memory. */
+    private boolean findBounds(PathRanks ranks, String[] bounds) {
+        AtomicLong room = new AtomicLong(budget.shareBytes(Use.PLAN) / 2);
+        pruner.inParallel(bounds.length, i -> {
+            if (room.get() >= 0) {
+                byte[] path = ranks.pathAt((i + 1L) * seen / (bounds.length + 1));
+                room.addAndGet(-BYTES_PER_SAMPLE - path.length);
+                bounds[i] = new String(path, UTF_8);
+            }
+        });
+        return room.get() >= 0;
+    }
+
+    private static List<KeyRange> between(List<String> bounds) {
         List<KeyRange> cuts = new ArrayList<>();
         String from = null;
-        for (int i = 1; i < ranges; i++) {
-            String to = paths.length == 0 ? "" : new String(paths[(int) ((long) i * paths.length / ranges)], UTF_8);
+        for (String to : bounds) {
             cuts.add(new KeyRange(from, to));
             from = to;
         }

@@ -45,6 +45,25 @@ class SplitTest {
         assertThat(pieces.equals(whole)).isTrue();
     }
 
+    @ParameterizedTest(name = "{0} by {1}")
+    @CsvSource({"TRUE, 5000", "id < 50000000, 700", "id < 50000, 1"})
+    void rangesOfASizeDependOnThePlannedPathsAlone(String where, int size) {
+        addRuns(70_000, 30_000, 9_000, 10, 1);
+        List<String> whole = fixture.plan(where);
+        int count = (whole.size() + size - 1) / size;
+
+        Splits splits = fixture.planner.splitEvery(fixture.files, fixture.where(where), size);
+        fixture.compact();
+
+        assertThat(fixture.planner.splitEvery(fixture.files, fixture.where(where), size))
+                .isEqualTo(splits);
+        assertThat(splits.ranges().stream().skip(1).map(KeyRange::from))
+                .isNotEmpty()
+                .containsExactlyElementsOf(IntStream.range(1, count)
+                        .mapToObj(i -> whole.get(i * whole.size() / count))
+                        .toList());
+    }
+
     @Test
     void theNumberOfRangesFollowsThePlansSize() {
         addRuns(9_000, 1_001);
