@@ -14,8 +14,10 @@ class Statements:
         """The statement owes nothing to the rows that this Spark has collected for the judge."""
         setting = f"spark.ledgerline.readVersion.{table}"
         self.shell.ask(f"SET {setting} = none")
-        self.run_guarded(statement)
-        self.shell.ask(f"RESET {setting}")
+        try:
+            self.run_guarded(statement)
+        finally:
+            self.shell.ask(f"RESET {setting}")
 
     def run_guarded(self, statement: str) -> None:
         print("Spark:", statement)

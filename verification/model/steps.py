@@ -10,6 +10,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
+import overwrites
 import pyarrow.parquet as pq
 from frames import BOX, to_arrow, to_spark
 from model import ID, PART, Column, Filter, Row, State, Table
@@ -60,6 +61,7 @@ class Steps:
             table = [self.optimize, self.vectors, self.key, self.tag, self.restore, self.rename, self.back_up]
             others = [self.negate, self.insert_missing, self.merge_in_spark, self.commit_own_file, self.append_again]
             others += [self.merge_events, self.append_folders]
+            others += [self.overwrite_partitions, self.replace_where]
             self.deck = [*rows, *rows, *columns, self.widen_column, *table, self.recover, self.checkpoint, *others]
             self.deck += [self.age] if self.ages else []
             self.random.shuffle(self.deck)
@@ -173,6 +175,12 @@ class Steps:
                 " WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *",
             )
             self._note_rows((rows | {row[ID.serial]: row for row in source}).values())
+
+    def overwrite_partitions(self) -> None:
+        self._overwrite(overwrites.of_partitions([self._row(next(self.ids)) for _ in range(3)]))
+
+    def replace_where(self) -> None:
+        self._overwrite(overwrites.by_condition([self._row(next(self.ids)) for _ in range(6)], self._some_rows()))
 
     def update(self) -> None:
         column = self.random.choice(self.table.newest.columns[1:])
@@ -366,6 +374,25 @@ class Steps:
             self._run("update", "--set", f"{column.name} = {sql('duckdb')}", "--where", where.sql("duckdb"))
         rows = self.table.newest.rows
         self._note_rows(row | {column.serial: new(row.get(column.serial))} if where.holds(row) else row for row in rows)
+
+    def _overwrite(self, spellings: list[overwrites.Overwrite]) -> None:
+        if spark := self._spark_at_times(1):
+            write, table = self.random.choice(spellings), f"ledger.{self.table.name}"
+            # REPLACE WHERE goes by position.
+            columns = ", ".join(field["name"] for field in self.site.describe(self.table.name)["schema"])
+            query = f"SELECT {columns} FROM {self._source(write.rows)}"
+            spark.run_guarded(f"SET {overwrites.MODE} = {write.mode}")
+            try:
+                spark.run(self.table.name, f"INSERT {write.clause.replace('{table}', table)} {query}")
+            except FailedError as error:
+                if not (write.is_refused() and "does not meet" in str(error)):
+                    raise
+                self._note(self.table.newest)
+            else:
+                if write.is_refused():
+                    raise FailedError("An overwrite took rows outside its condition")
+                self._note_rows([*(row for row in self.table.newest.rows if not write.replaces(row)), *write.rows])
+            spark.run_guarded(f"RESET {overwrites.MODE}")
 
     def _add(self, spark: Statements | None, column: Column) -> None:
         self._alter(spark, f"--add-column={column.name} {column.kind}", f"ADD COLUMN {column.name} {column.kind}")
