@@ -38,3 +38,4 @@ Spark hands a table only a translation of the condition, so `PlanReplaceWhere` b
 
 We refuse what it ignores: `replaceWhere` on an append, the dynamic option on `createOrReplace`, and rows under a condition that is always false.
 We follow two of its oddities, since both keep rows: in a dynamic session, `overwrite(lit(true))` is dynamic, and so is an `insertInto` with the option `static`.
+We guessed that it refuses `overwriteSchema` in a dynamic session. It does so only with `partitionBy`. Without, `saveAsTable` replaces all rows, and so does ours.

@@ -720,3 +720,6 @@ The sections above the list of open bugs describe release 0.3.0.
 | [A Spark statement from a checkpoint missed rows that its own job had just written](spark-moved-rewrite-missed-own-rows.md) |  |
 | [A write without a key, sent once, landed twice](unkeyed-write-outlived-its-minted-key.md) |  |
 | [A vacuum ended in `conflict` if its coordinator's clock was ahead](vacuum-ahead-of-its-sequencer.md) |  |
+| [`saveAsTable` emptied every other partition in a session that overwrites dynamically](spark-dynamic-overwrite-emptied-other-partitions.md) |  |
+| [`REPLACE WHERE` took rows outside its condition](spark-replace-where-took-other-rows.md) |  |
+| [A checkpoint moved a version's splits](splits-moved-with-a-checkpoint.md) |  |

@@ -72,10 +72,6 @@ record Effect(
         return new Effect(operation, null, partitions, inserts, read, isSerializable, remedy, kept, how);
     }
 
-    Effect within(PartitionFilter exact) {
-        return new Effect(operation, replaced, exact, inserts, read, isSerializable, remedy, kept, marks);
-    }
-
     Effect of(KeptRows rows) {
         return new Effect(operation, replaced, partitions, inserts, read, isSerializable, remedy, rows, marks);
     }

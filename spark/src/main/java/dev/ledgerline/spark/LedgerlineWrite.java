@@ -1,6 +1,5 @@
 package dev.ledgerline.spark;
 
-import org.apache.spark.sql.sources.Filter;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
@@ -17,7 +16,6 @@ import org.apache.spark.sql.connector.expressions.Expression;
 import org.apache.spark.sql.connector.expressions.Expressions;
 import org.apache.spark.sql.connector.expressions.SortDirection;
 import org.apache.spark.sql.connector.expressions.SortOrder;
-import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
@@ -125,15 +123,6 @@ final class LedgerlineWrite implements SupportsTruncate, SupportsDynamicOverwrit
         return new Job(null);
     }
 
-    private Effect decide(Transaction transaction, Overwrite.Scope scope) {
-        Conditions conditions = new Conditions(table.layout());
-        Predicate[] planned = scope.planned().stream()
-                .filter(filter -> conditions.toSql(new Filter[] {filter}) != null)
-                .map(Filter::toV2)
-                .toArray(Predicate[]::new);
-        return transaction.overwrite(planned).within(scope.partitions());
-    }
-
     private final class Job implements BatchWrite, StreamingWrite {
         /** Null for a stream. */
         private final @Nullable Transaction transaction;
@@ -187,7 +176,7 @@ final class LedgerlineWrite implements SupportsTruncate, SupportsDynamicOverwrit
             Overwrite.Outcome outcome = overwrite == null
                     ? new Overwrite.Outcome(effect.apply(transaction), List.of())
                     : overwrite.complete(
-                            decide(transaction, overwrite.scope(written)), Objects.requireNonNull(writers));
+                            transaction.overwrite(overwrite.scope(written)), Objects.requireNonNull(writers));
             Effect decided = outcome.effect();
             written.addAll(outcome.more());
             triedEpoch = 0L;

@@ -66,8 +66,12 @@ final class Options {
         }
     }
 
+    static boolean overwritesSchema(CaseInsensitiveStringMap options) {
+        return Boolean.parseBoolean(options.get("overwriteSchema"));
+    }
+
     static void requireForDynamicOverwrite(CaseInsensitiveStringMap options) {
-        if (Boolean.parseBoolean(options.get("overwriteSchema"))) {
+        if (overwritesSchema(options)) {
             throw LedgerlineException.badRequest("A dynamic overwrite keeps other partitions, and so cannot have the"
                     + " option overwriteSchema. Nothing was written. Leave it out, or give " + OVERWRITE_MODE
                     + " = static.");

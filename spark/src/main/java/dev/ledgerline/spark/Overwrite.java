@@ -30,12 +30,14 @@ sealed interface Overwrite extends Serializable permits Overwrite.All, DynamicOv
     }
 
     /**
+     * The files that may hold replaced rows.
+     *
      * @param planned rule out files in a plan, and bound what the overwrite conflicts with
      * @param partitions decides exactly among the planned files
      */
     record Scope(List<Filter> planned, PartitionFilter partitions) {}
 
-    /** @param more is committed with the new rows */
+    /** What to commit, with {@code more} beside the new rows. */
     record Outcome(Effect effect, List<Handle> more) {}
 
     record All() implements Overwrite {

@@ -62,7 +62,10 @@ final class ResolveOverwrites extends Rule<LogicalPlan> {
             ReplaceTableAsSelect replace, LedgerlineCatalog catalog, ResolvedIdentifier name, boolean isSaveAsTable) {
         CaseInsensitiveStringMap options = Options.of(replace.writeOptions());
         boolean hasCondition = options.containsKey(Options.REPLACE_WHERE);
-        if (!hasCondition && !(isSaveAsTable && Options.overwritesDynamically(options))) {
+        // To Delta Lake, a new schema without partitionBy is a new, unpartitioned table.
+        boolean isNewTable =
+                Options.overwritesSchema(options) && replace.partitioning().isEmpty();
+        if (!hasCondition && !(isSaveAsTable && !isNewTable && Options.overwritesDynamically(options))) {
             return replace;
         }
         Optional<LedgerlineTable> found = catalog.findToOverwrite(name.identifier());

@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.Optional;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
+import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
      * If the new rows were made from this table, removes the files of the very version that they were made from. At any
      * other, an append in between would be lost or doubled.
      */
-    Effect overwrite(Predicate[] predicates) {
+    Effect overwrite(Overwrite.Scope scope) {
         Read read = read().orElse(null);
         if (read != null && read.oldest() != read.newest() && isolation.readVersion() == null) {
             throw LedgerlineException.conflict(
@@ -65,7 +66,8 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
                     read.newest());
         }
         TableRef version = read == null ? table.ref() : table.ref().at(read.newest());
-        FileSelection files = filesOf(version, predicates);
+        FileSelection files = filesOf(
+                version, new Conditions(table.layout()).toSql(scope.planned().toArray(Filter[]::new)));
         requireVersionIfSerializable();
         takenOut(version).requireUnwritten(files.where());
         EarlierRows earlier = earlierRows(version);
@@ -73,13 +75,12 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
             earlier.requireUnchanged();
         }
         earlier.requireComplete(files).letThrough();
-        return checked(
-                Effect.replacing(Effect.OVERWRITE, files, PartitionFilter.of(predicates, table.layout()), true), read);
+        return checked(Effect.replacing(Effect.OVERWRITE, files, scope.partitions(), true), read);
     }
 
     /** A DELETE of whole files. */
     Effect remove(Predicate[] predicates) {
-        FileSelection files = filesOf(table.ref(), predicates);
+        FileSelection files = filesOf(table.ref(), new Conditions(table.layout()).toSql(predicates));
         if (isolation.followsEarlierReads()) {
             EarlierRows.behindListOfValuesToKeep(table.ref()).requireUnreached(files, null, false);
         }
@@ -186,9 +187,8 @@ record Transaction(LedgerlineTable table, Isolation isolation) {
         }
     }
 
-    private FileSelection filesOf(TableRef version, Predicate[] predicates) {
-        return FileSelection.plan(
-                version, new Conditions(table.layout()).toSql(predicates), CaseInsensitiveStringMap.empty());
+    private static FileSelection filesOf(TableRef version, @Nullable String where) {
+        return FileSelection.plan(version, where, CaseInsensitiveStringMap.empty());
     }
 
     private Effect checked(Effect effect, @Nullable Read read) {

@@ -24,7 +24,14 @@ class DynamicOverwriteTest extends OverwritesAsInDelta {
                 .createOrReplace());
         Spelling byTrue = new Spelling(
                 "overwrite(lit(true))", (table, rows) -> rows.writeTo(table).overwrite(lit(true)));
+        Spelling newSchema = new Spelling("saveAsTable with overwriteSchema and partitionBy", (table, rows) -> writer(
+                        rows, "overwriteSchema", "true")
+                .partitionBy("place", "day")
+                .saveAsTable(table));
         return Stream.of(
+                        // These two change the entry of Delta Lake's table in its catalog.
+                        each(DYNAMIC, PARTED + "_reordered", SCATTERED, false, reordered),
+                        each(DYNAMIC, PARTED + "_anew", SCATTERED, false, save("overwriteSchema", "true")),
                         each(EITHER, PARTED, SCATTERED, false, all, save(), insert(), partitions, byTrue),
                         each(EITHER, PARTED, OF_A, false, ofA),
                         each(STATIC, PARTED, SCATTERED, false, save(MODE, "dynamic"), insert(MODE, "DYNAMIC")),
@@ -35,7 +42,6 @@ class DynamicOverwriteTest extends OverwritesAsInDelta {
                                 false,
                                 save(MODE, "static"),
                                 insert(MODE, "static"),
-                                reordered,
                                 replace,
                                 statement("CREATE OR REPLACE TABLE $t USING delta PARTITIONED BY (place, day)"
                                         + " AS SELECT * FROM fresh"),
@@ -46,14 +52,7 @@ class DynamicOverwriteTest extends OverwritesAsInDelta {
                         each(DYNAMIC, PARTED, NONE, false, all, save(), partitions, ofA),
                         each(DYNAMIC, FLAT, OF_A, false, all, save(), insert(MODE, "dynamic"), partitions),
                         each(DYNAMIC, FLAT, NONE, false, save(), partitions),
-                        each(
-                                DYNAMIC,
-                                PARTED,
-                                OF_A,
-                                true,
-                                repartitioned,
-                                save("overwriteSchema", "true"),
-                                save(MODE, "sometimes")))
+                        each(DYNAMIC, PARTED, OF_A, true, repartitioned, newSchema, save(MODE, "sometimes")))
                 .flatMap(some -> some);
     }
 }

@@ -95,6 +95,34 @@ class OverwriteRuleTest extends OnSpark {
         assertThat(ids(table)).containsExactly(3, 4, 7, 9);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT OVERWRITE %s WITH (partitionOverwriteMode = 'dynamic') VALUES (9, '%s')",
+                "INSERT INTO %s REPLACE WHERE id > 0 AND part = '%2$s' VALUES (9, '%2$s')"
+            })
+    void soItDoesForADynamicOverwriteAndAConditionOnRows(String statement) throws Exception {
+        assertThat(highest()).isEqualTo(7);
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> sql(statement.formatted(table, "d")));
+        sql(statement.formatted(table, "a"));
+
+        assertThat(ids(table)).containsExactly(3, 4, 7, 9);
+    }
+
+    @Test
+    void aDynamicSaveAsTableUndoesNoAppend() throws Exception {
+        assertThat(highest()).isEqualTo(7);
+        appendOutside(table, 4, "d");
+
+        assertRefused(table, () -> spark.sql("SELECT 9 id, 'd' part")
+                .write()
+                .mode("overwrite")
+                .option("partitionOverwriteMode", "dynamic")
+                .saveAsTable(table));
+    }
+
     @Test
     void packingDoesNotCountHoweverManyCommitsSurroundIt() throws Exception {
         appendOutside(table, 2, "a");

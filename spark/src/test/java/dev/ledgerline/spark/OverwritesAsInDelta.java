@@ -4,13 +4,14 @@ import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -54,15 +55,18 @@ abstract class OverwritesAsInDelta extends OnSpark {
                 + rows + " v(id, kg, place, day)";
     }
 
-    @BeforeAll
-    static void createTables() {
-        for (String table : List.of(PARTED, FLAT)) {
-            String shape = " (id INT, kg INT, place STRING, day DATE) %s"
-                    + (table.equals(PARTED) ? " PARTITIONED BY (place, day)" : "");
-            sql(
-                    "CREATE OR REPLACE TABLE ledger." + table + shape.formatted(""),
-                    "CREATE OR REPLACE TABLE " + table + shape.formatted("USING delta"));
-        }
+    /** The tables that are known to hold the old rows. Delta Lake takes seconds to put them back. */
+    private static final Set<String> UNCHANGED = new HashSet<>();
+
+    private static void fill(String table) {
+        String shape = " (id INT, kg INT, place STRING, day DATE) %s"
+                + (table.startsWith(PARTED) ? " PARTITIONED BY (place, day)" : "");
+        String rows = " SELECT /*+ COALESCE(1) */ * FROM (" + OLD + ")";
+        sql(
+                "CREATE TABLE IF NOT EXISTS ledger." + table + shape.formatted(""),
+                "CREATE TABLE IF NOT EXISTS " + table + shape.formatted("USING delta"),
+                "INSERT OVERWRITE ledger." + table + rows,
+                "INSERT OVERWRITE " + table + rows);
     }
 
     @AfterEach
@@ -110,10 +114,8 @@ abstract class OverwritesAsInDelta extends OnSpark {
     @MethodSource("cases")
     void everySpelling(Case write) {
         List<String> tables = List.of(write.table, "ledger." + write.table);
-        // The other table was the same after the last case.
-        if (!rows("SELECT * FROM ledger." + write.table).equals(rows(OLD))) {
-            tables.forEach(
-                    table -> sql("INSERT OVERWRITE " + table + " SELECT /*+ COALESCE(1) */ * FROM (" + OLD + ")"));
+        if (!UNCHANGED.remove(write.table)) {
+            fill(write.table);
         }
         spark.conf().set(SETTING, write.session);
 
@@ -127,5 +129,9 @@ abstract class OverwritesAsInDelta extends OnSpark {
         }
 
         assertThat(rows("SELECT * FROM ledger." + write.table)).isEqualTo(rows("SELECT * FROM " + write.table));
+        if (write.isRefused) {
+            assertThat(rows("SELECT * FROM ledger." + write.table)).isEqualTo(rows(OLD));
+            UNCHANGED.add(write.table);
+        }
     }
 }
