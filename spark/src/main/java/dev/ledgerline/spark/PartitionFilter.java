@@ -77,7 +77,7 @@ record PartitionFilter(Expression condition, StructType columns) implements Seri
     }
 
     /** A CHAR(n) column is read with spaces up to n, and both sides of a comparison are padded to one length. */
-    private static List<Expression> padded(Expression test, List<Expression> operands, int length) {
+    static List<Expression> padded(Expression test, List<Expression> operands, int length) {
         int count = test instanceof BinaryComparison || test instanceof In ? operands.size() : 1;
         List<Expression> lengths = Stream.<Expression>concat(
                         Stream.of(new Literal(length, DataTypes.IntegerType)),

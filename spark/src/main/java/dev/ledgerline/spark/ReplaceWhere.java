@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -10,8 +11,12 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BasePredicate;
+import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.In;
+import org.apache.spark.sql.catalyst.expressions.InSet;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Predicate;
 import org.apache.spark.sql.types.StructType;
 
@@ -87,8 +92,28 @@ record ReplaceWhere(Expression condition, Layout layout) implements Overwrite {
         return layout.partitionBy().containsAll(columnsOf(test));
     }
 
+    /** Spark pads a CHAR column, and what it is compared with, only under some settings. */
     private Expression padded(Expression test) {
-        return test.transformUp(Trees.each(Attribute.class, column -> PaddedRows.padded(column, layout)));
+        return test.transformUp(Trees.each(Expression.class, this::withOperandsOfOneLength))
+                .transformUp(Trees.each(Attribute.class, column -> PaddedRows.padded(column, layout)));
+    }
+
+    private Expression withOperandsOfOneLength(Expression test) {
+        List<Expression> operands = Trees.list(test.children());
+        Optional<Integer> length = operands.stream()
+                .flatMap(operand -> operand instanceof Attribute column
+                        ? Schemas.charLength(layout.schema().apply(column.name())).stream()
+                        : null)
+                .findFirst();
+        if (length.isPresent() && test instanceof InSet set) {
+            List<Expression> values = Trees.list(set.hset().toSeq()).stream()
+                    .<Expression>map(value -> new Literal(value, set.child().dataType()))
+                    .toList();
+            return withOperandsOfOneLength(new In(set.child(), Trees.seq(values)));
+        }
+        return length.isPresent() && (test instanceof BinaryComparison || test instanceof In)
+                ? test.withNewChildren(Trees.seq(PartitionFilter.padded(test, operands, length.get())))
+                : test;
     }
 
     private static List<String> columnsOf(Expression test) {
