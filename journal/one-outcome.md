@@ -17,4 +17,4 @@ Creates, drops and renames have no slot of their own to decide in, and `NameKey`
 If neither matches, the request is called another only if that is proved: it names other paths, or both were read by the same columns. Otherwise the
 answer is `outcome_unknown`, as it is for a key that 0.3.0 stored in a table whose columns have changed.
 
-For a commit, [unlike a restore or an alteration](bugs/refused-restore-landed-later.md), only `conflict`, `version_expired` and `too_large` last. A lasting `bad_request` would refuse a writer that follows its advice, such as to turn vectors on, and sends the commit again.
+For a commit, [unlike a restore or an alteration](bugs/refused-restore-landed-later.md), only `conflict`, `version_expired` and `too_large` last. A lasting `bad_request` would refuse a writer that follows its advice, such as to turn vectors on, and sends the commit again. [That was changed later](bugs/unfit-commit-landed-later.md).

@@ -73,11 +73,9 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)
 - [A stale mark stopped the making of spares](stale-mark-stopped-spares.md)
 - [A followed compaction empties a column that Delta's schema lacks](followed-compaction-empties-a-column.md)
-- [A merge's commit without a key landed after its `conflict` for a missing result](early-merge-commit-landed-later.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
-- [A path that format 1 vacuumed can be added without its file](path-vacuumed-in-format-1.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
@@ -128,7 +126,6 @@ None of these has a test. They come on top of the known issues that have no link
 | Log | On versioned MinIO, a listing beside the pruning of milestones may show none, which skips one look for lost slots. The check of a store races only plain PUTs, though MinIO's fences go in parts | Read |
 | Log | With 1,200 clients on 1,200 tables at 256 MiB, on an overloaded machine, over 90% got `busy`. A repeated full checkpoint got no answer in 90 s after store faults | Seen once |
 | Commands | A query's own `x::VARCHAR = '-nan'` may miss rows, through [DuckDB's statistics](negative-nan-broke-the-row-feed.md) | Seen in DuckDB alone |
-| Commits | A keyed commit's `bad_request` or `not_found` is not kept, so a late copy may land once the table has changed | Read |
 | Spark | Above 10,000 files, a checkpoint may move the bounds of splits, so that the halves of a `randomSplit` overlap. An overwrite from a moved copy that is joined to a fresh read goes unguarded | Read; seen |
 | Python | `changed_rows` may refuse a file whose spare it reads | Read |
 | Merges | A task's result got "The body is cut off". A merge that had just been opened got `not_found` under kills and clock skips | Seen once each |
@@ -152,6 +149,10 @@ None of these has a test. They come on top of the known issues that have no link
 
 ## Fixed since 0.4.0
 
+- [A merge's commit without a key landed after its `conflict` for a missing result](early-merge-commit-landed-later.md)
+- [A path that format 1 vacuumed could be added without its file](path-vacuumed-in-format-1.md)
+- [A commit landed after its `bad_request` or `not_found`](unfit-commit-landed-later.md)
+- [A repeat was acknowledged before its milestone](repeat-before-its-milestone.md)
 - [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
 - [`--newest-by` dropped the fields of a key's earlier updates](newest-by-dropped-partial-updates.md)
 - [Columns in folders' names were lost](folder-columns-were-lost.md)

@@ -10,7 +10,7 @@ Fixed. Broke the promise that a repeat gets the first copy's answer.
 
 **Fix.** The `not_found` and `bad_request` of a keyed restore or alteration are stored too. A restore's refusal gets a receipt under its text, whichever process found the reason.
 
-**What is left.** A commit's `bad_request` or `not_found` does not last, [by design](../one-outcome.md).
+**Commits** [followed later](unfit-commit-landed-later.md).
 
 **Test.** `OneOutcomeTest.aRestoreOrAlterationStaysRefusedOnceWhatItNamesExists` and `aRestoreKeepsItsConflictThoughItsTagHasMoved`.
 

@@ -167,6 +167,7 @@ class DeletionVectorsTest {
 
     @Test
     void longVectorsSurviveCheckpointsAndComeWholeInPlansAndFeeds() {
+        table.alter(new TableChange(List.of(), null, Map.of("requireFiles", "false")));
         Random random = new Random(1);
         Map<String, DeletionVector> expected = new HashMap<>();
         for (int commit = 0; commit < 2; commit++) {

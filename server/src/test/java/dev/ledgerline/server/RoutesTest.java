@@ -184,7 +184,10 @@ class RoutesTest {
         }
         served.get(merge + "/tasks/3").problem(404, "not_found");
 
-        assertThat(served.send("POST " + merge + "/commit", "").version()).isEqualTo(2);
+        served.send("POST " + merge + "/commit", "").problem(409, "conflict");
+        assertThat(served.send("POST " + merge + "/commit", "", "Idempotency-Key: whole")
+                        .version())
+                .isEqualTo(2);
         assertThat(served.send("POST " + merge + "/commit", "").version()).isEqualTo(2);
         assertThat(served.get(merge).json().get("state").asText()).isEqualTo("committed");
         assertThat(served.get(table + "/files").paths()).hasSize(13);

@@ -21,11 +21,15 @@ public final class TableProperties {
     /** {@code true} lets writers mark rows as deleted. Once set it stays, as {@code false}, since files may still have vectors. */
     public static final String DELETION_VECTORS = "deletionVectors";
 
+    /** Whether a commit needs the files that it adds. If unset, it does once most live entries have theirs. */
+    public static final String REQUIRE_FILES = "requireFiles";
+
     /** All that have a meaning. A new one must be listed here. */
     static final List<String> SETTINGS = List.of(
             ISOLATION,
             ICEBERG_APPENDS,
             DELETION_VECTORS,
+            REQUIRE_FILES,
             UpkeepSettings.UPKEEP,
             UpkeepSettings.CLUSTER_BY,
             UpkeepSettings.TARGET_FILE_SIZE);
@@ -98,7 +102,7 @@ public final class TableProperties {
             throw LedgerlineException.badRequest(
                     "The property " + name + " needs a text of at most " + MAX_VALUE_LENGTH + " whole characters.");
         }
-        for (String flag : List.of(ICEBERG_APPENDS, DELETION_VECTORS)) {
+        for (String flag : List.of(ICEBERG_APPENDS, DELETION_VECTORS, REQUIRE_FILES)) {
             if (name.equalsIgnoreCase(flag)
                     && !(name.equals(flag) && (value.equals("true") || value.equals("false")))) {
                 throw LedgerlineException.badRequest("Give it as %1$s=true or %1$s=false, in %2$s."

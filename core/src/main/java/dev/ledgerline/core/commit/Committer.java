@@ -52,18 +52,24 @@ public final class Committer {
     /** The rows that fewer paths can find take less than a request's buffers. */
     private static final int COUNTED_PATHS = 1 << 15;
 
+    /** The refusals of a preparation that go through the log. */
+    private static final Set<ErrorCode> HELD_BACK =
+            Set.of(ErrorCode.VERSION_EXPIRED, ErrorCode.NOT_FOUND, ErrorCode.BAD_REQUEST);
+
     static final int MAX_APPS = 10_000;
 
     private final TableLog table;
     private final Planner planner;
     private final Checkpointer checkpointer;
     private final CommitGate gate;
+    private final RequiredFiles requiredFiles;
 
     public Committer(TableLog table, Planner planner, Checkpointer checkpointer) {
         this.table = table;
         this.planner = planner;
         this.checkpointer = checkpointer;
         this.gate = new CommitGate(table.storage().platform());
+        this.requiredFiles = new RequiredFiles(table);
     }
 
     /**
@@ -81,7 +87,11 @@ public final class Committer {
             CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.restoredVersion() != null) {
             checkpointer.relieve(0);
-            return Pending.done(new Restore(table, gate, request, request.restoredVersion()).run());
+            try {
+                return Pending.done(new Restore(table, gate, request, request.restoredVersion()).run());
+            } finally {
+                requiredFiles.forgetSample();
+            }
         }
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
@@ -114,9 +124,10 @@ public final class Committer {
         private final Loan foundRows = table.storage().resources().cache().newLoan();
         private @Nullable ReadCheck readCheck;
         private Allowance.@Nullable Share readMemory;
-        /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
-        private @Nullable LedgerlineException expired;
+        /** Held back until the key has been looked for in the newest state, since this may be a repeat, or have one. */
+        private @Nullable LedgerlineException heldBack;
 
+        private RequiredFiles.@Nullable Look look;
         private boolean isCovered;
         private boolean holdsItsFiles;
         private long longestComparisonNanos;
@@ -176,6 +187,7 @@ public final class Committer {
             }
             outcome.noteNewIn(recent);
             checkpointer.relieve(inlineBytes);
+            lookForFiles(recent);
             TableState state = resolution.paths() <= FEW_PATHS
                     ? table.storage().resources().cores().inTurn(this::lookUp)
                     : lookUp();
@@ -189,6 +201,7 @@ public final class Committer {
                 foundRows.resize(
                         resolution.adds().foundBytes() + resolution.removes().foundBytes());
             }
+            lookForFiles(state).await();
             takeTurnAtItsFiles(state);
             long startNanos = table.storage().platform().nanoTime();
             try {
@@ -196,17 +209,25 @@ public final class Committer {
                 singleUse.advance(table.head().peek());
                 state = followRead();
             } catch (LedgerlineException e) {
-                if (e.code() != ErrorCode.VERSION_EXPIRED
+                if (!HELD_BACK.contains(e.code())
                         && !hasReadOtherColumns(table.head().peek())) {
                     throw e;
                 }
-                expired = e;
+                heldBack = e;
             }
             replacements.judge(state, readCheck);
             longestComparisonNanos =
                     Math.max(longestComparisonNanos, table.storage().platform().nanoTime() - startNanos);
             gate.pass();
             outcome.notePrepared();
+        }
+
+        /** Begins the look, once. A coordinator has just opened the files of a stock writer. */
+        private RequiredFiles.Look lookForFiles(TableState state) {
+            if (look == null) {
+                look = request.stock() == null ? requiredFiles.begin(change, state) : RequiredFiles.Look.NONE;
+            }
+            return look;
         }
 
         /** A large commit whose comparison has been overtaken once keeps others off its files during the next. */
@@ -411,6 +432,10 @@ public final class Committer {
             if (objection != null) {
                 throw conflict(objection, draft);
             }
+            String absent = lookForFiles(draft).await();
+            if (absent != null) {
+                throw conflict(absent, draft);
+            }
             if (options.sender().onlyAppends() && liveAdds(draft) > 0) {
                 throw conflict(
                         "This token may add only new paths, and " + liveAdds(draft) + " of these are live.", draft);
@@ -419,8 +444,8 @@ public final class Committer {
             if (draft.definition().root() != null) {
                 resolution.requireSameRoots(draft.files(), draft.version());
             }
-            if (expired != null) {
-                throw expired;
+            if (heldBack != null) {
+                throw heldBack;
             }
             singleUse.require(draft);
             if (options.readVersion() != null) {

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * request with other conditions. That covers a copy in any spelling, and expires. An {@linkplain Sent#isUndated undated}
  * request gets a second receipt, which is kept for good and covers only its own text. Every restore gets that second one,
  * since its time or tag may come to stand for another version.
+ *
+ * <p>A commit that is unfit, or could not be read, gets a receipt that covers only its own text and options. So its writer
+ * may mend it, and send it with the same key.
  */
 final class LastingRefusal {
     /** Reasons quote paths, and a stream holds values of 4,096 bytes at most. */
@@ -34,6 +38,7 @@ final class LastingRefusal {
 
     private final String key;
     private final boolean isMerge;
+    private final boolean isKeylessMerge;
     /** Null for a request that can have no other copy, and for one that could not be read. */
     private final @Nullable KeySearch search;
 
@@ -45,6 +50,10 @@ final class LastingRefusal {
     /** Null unless the request is undated, or a restore. */
     private final @Nullable KeySearch ofText;
 
+    private final String copyKey;
+    /** Null unless it is a commit of actions with a client's key, and all its text has been seen. */
+    private final @Nullable KeySearch ofCopy;
+
     /** That format hashed the token's role too, which can change between copies. */
     private final @Nullable KeySearch ofFormatThree;
 
@@ -53,6 +62,7 @@ final class LastingRefusal {
     LastingRefusal(Storage storage, CommitRequest request) {
         // A merge has a key of its own, and can stay open for longer than keys are kept.
         this.isMerge = request.merge() != null;
+        this.isKeylessMerge = isMerge && request.options().idempotencyKey() == null;
         boolean mayHaveCopies = request.options().idempotencyKey() != null || request.checkedSlot() != null;
         boolean keyed = isMerge || (mayHaveCopies && request.objection() == null);
         Sent sent = request.sent();
@@ -67,6 +77,9 @@ final class LastingRefusal {
         this.search = keyed ? new KeySearch(storage, key, mayLast ? key : null, firstSlot) : null;
         this.textKey = text == null ? "" : KeySearch.hash(LastingKeys.keyOf(keyOf(request, null, ""), text));
         this.ofText = text == null ? null : new KeySearch(storage, textKey, isUndated ? textKey : null, 0);
+        boolean hasActions = sent != null && sent.text() != null && !keepsEveryCause && !request.imported();
+        this.copyKey = hasActions ? keyOfCopy(request, Objects.requireNonNull(sent)) : "";
+        this.ofCopy = hasActions ? new KeySearch(storage, copyKey, isUndated ? copyKey : null, 0) : null;
         this.ofFormatThree = keyed && request.options().sender().onlyAppends()
                 ? new KeySearch(storage, keyOf(request, request.restoredVersion(), " append"))
                 : null;
@@ -108,23 +121,42 @@ final class LastingRefusal {
                         + (options.schemaVersion() == null ? "" : " stated"));
     }
 
+    private static String keyOfCopy(CommitRequest request, Sent sent) {
+        CommitOptions options = request.options();
+        byte[] meaning = Json.toBytes(Arrays.asList(
+                request.key(),
+                sent.text(),
+                options.version(),
+                options.readVersion(),
+                options.where(),
+                options.serializable(),
+                options.app(),
+                options.epoch(),
+                options.fingerprint(),
+                options.refuseRemoved(),
+                options.byRow(),
+                options.sender().knowsVectors(),
+                // A handle that states none is given the newest, which differs between its copies.
+                sent.schemaId() == Sent.ANY_SCHEMA ? null : options.schemaVersion()));
+        return KeySearch.hash("unfit:" + new String(meaning, StandardCharsets.UTF_8));
+    }
+
     /** Null unless the request has been refused by {@code state}. */
     @Nullable
     Receipt findIn(TableState state) {
-        Receipt found = ofText == null ? null : ofText.findIn(state.layout());
-        return found == null ? findAlikeIn(state) : found;
-    }
-
-    private @Nullable Receipt findAlikeIn(TableState state) {
-        Receipt found = search == null ? null : search.findIn(state.layout());
-        return found == null && ofFormatThree != null ? ofFormatThree.findIn(state.layout()) : found;
+        return Stream.of(ofCopy, ofText, search, ofFormatThree)
+                .filter(Objects::nonNull)
+                .map(one -> Objects.requireNonNull(one).findIn(state.layout()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** The entries of {@code decision}, or the one that records its refusal. */
     List<Entry> decide(TableState draft, long timeMillis, Supplier<List<Entry>> decision) {
         Receipt earlier = findIn(draft);
         if (earlier != null) {
-            if (ofText == null || earlier.key().equals(textKey)) {
+            if (ofText == null || earlier.key().equals(textKey) || earlier.key().equals(copyKey)) {
                 throw repeated(earlier, draft);
             }
             // Its sender is told the same, so this text too must never land.
@@ -136,20 +168,25 @@ final class LastingRefusal {
             return decision.get();
         } catch (LedgerlineException e) {
             Outcome.Cause cause = Outcome.Cause.withStatus(e.code().status());
-            if ((search == null && ofText == null)
-                    || cause == null
-                    || !(keepsEveryCause || Outcome.Cause.lastsForCommits(e.code()))) {
+            if (cause == null) {
+                throw e;
+            }
+            String reason = storable(e.detail());
+            List<Entry> receipts = new ArrayList<>();
+            boolean coversAlike = keepsEveryCause || Outcome.Cause.lastsForCommits(e.code());
+            if (coversAlike && search != null) {
+                receipts.add(new Entry.Refused(key, cause, reason, timeMillis, isMerge));
+            }
+            if (coversAlike && ofText != null) {
+                receipts.add(new Entry.Refused(textKey, cause, reason, timeMillis, isUndated));
+            }
+            if (receipts.isEmpty() && ofCopy != null) {
+                receipts.add(new Entry.Refused(copyKey, cause, reason, timeMillis, isUndated));
+            }
+            if (receipts.isEmpty()) {
                 throw e;
             }
             decided = e;
-            String reason = storable(e.detail());
-            List<Entry> receipts = new ArrayList<>();
-            if (search != null) {
-                receipts.add(new Entry.Refused(key, cause, reason, timeMillis, isMerge));
-            }
-            if (ofText != null) {
-                receipts.add(new Entry.Refused(textKey, cause, reason, timeMillis, isUndated));
-            }
             return receipts;
         }
     }
@@ -180,13 +217,15 @@ final class LastingRefusal {
         return Objects.requireNonNullElse(earlier.refusal().reason(), "Nothing was written.");
     }
 
-    private static LedgerlineException repeated(Receipt earlier, TableState draft) {
+    private LedgerlineException repeated(Receipt earlier, TableState draft) {
         ErrorCode code = earlier.refusal().cause().code();
         return new LedgerlineException(
                 code,
                 reasonOf(earlier)
                         + " A request like this one was refused at version " + earlier.version()
-                        + ", and their Idempotency-Key keeps that outcome. To try it anew, give it another key.",
+                        + (isKeylessMerge
+                                ? ", and this may be a late copy of it. To try it anew, give it an Idempotency-Key."
+                                : ", and their Idempotency-Key keeps that outcome. To try it anew, give it another key."),
                 null,
                 code == ErrorCode.CONFLICT ? draft.version() : null);
     }

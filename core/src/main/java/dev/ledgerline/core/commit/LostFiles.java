@@ -1,7 +1,6 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Looks for the files that a restore would bring back. Elsewhere the log tells what vacuum has taken, but a bucket that
@@ -59,27 +57,11 @@ final class LostFiles {
         List<String> sample = new ArrayList<>();
         List<LiveRun> runs = head.files().runs();
         for (LiveRun run : runs) {
-            sample.addAll(someOwnPaths(table.storage().open(run), Math.max(2, SAMPLED_FILES / runs.size())));
+            LiveSample.of(table.storage().open(run), Math.max(2, SAMPLED_FILES / runs.size())).stream()
+                    .filter(file -> !file.isImported())
+                    .forEach(file -> sample.add(file.path()));
         }
         return sample.isEmpty() ? !mayHaveBeenSetBack(head) : anyOf(sample, true) == null;
-    }
-
-    /** Up to {@code count} of them, from all over the run. */
-    private static List<String> someOwnPaths(MaskedRun run, int count) {
-        RoaringBitmap live = RoaringBitmap.bitmapOfRange(0, run.run().rows());
-        run.dead().removeFrom(live);
-        long rows = live.getLongCardinality();
-        RoaringBitmap chosen = new RoaringBitmap();
-        for (int i = 0; rows > 0 && i < count; i++) {
-            chosen.add(live.select((int) ((rows - 1) * i / (count - 1))));
-        }
-        List<String> paths = new ArrayList<>();
-        for (EntryCursor entry = run.run().entries(chosen); entry.advance(); ) {
-            if ((entry.flags() & RowBatch.EXTERNAL) == 0) {
-                paths.add(entry.path());
-            }
-        }
-        return paths;
     }
 
     /** Coordinators are stopped for a set-back, so none has come within the term that replaced the version. */

@@ -10,11 +10,11 @@ import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
@@ -24,7 +24,6 @@ import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +34,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Keeps a commit from adding a file that vacuum may delete, or that vacuum or a replaced folder has taken. Not thread-safe. */
+/** Keeps a commit from adding a file that vacuum may delete, or has deleted. Not thread-safe. */
 final class VacuumCheck {
     private static final int FILES_AT_ONCE = 1000;
 
@@ -51,7 +50,6 @@ final class VacuumCheck {
     private @Nullable ForgottenPaths lookedFor;
 
     private @Nullable String objection;
-    private boolean hasCheckedFolder;
 
     /** @param adds the paths of {@code addRuns} */
     VacuumCheck(TableLog table, List<RunRef> addRuns, PathSet adds, @Nullable Position storedAfter) {
@@ -64,17 +62,6 @@ final class VacuumCheck {
     /** Why the adds cannot follow {@code state}, or null if they can. */
     @Nullable
     String objectionIn(TableState state) {
-        if (!hasCheckedFolder && adds.size() > 0 && table.log().copyWatch().mayBeReplaced() && mayHaveFiles(state)) {
-            lookForFiles(
-                    VacuumCheck::allRows, "which has no file. The table's folder may have been replaced by a copy");
-        }
-        if (!hasCheckedFolder && table.positions().incarnation().isEmpty()) {
-            Format1Entries old = new Format1Entries(table, state);
-            if (addRuns.stream().anyMatch(run -> !old.rowsIn(run).isEmpty()) && mayHaveFiles(state)) {
-                lookForFiles(old::rowsIn, "which has no file. An earlier release's vacuum may have deleted it");
-            }
-        }
-        hasCheckedFolder = true;
         ForgottenPaths forgotten = unanswered(state);
         if (forgotten != null) {
             lookForFiles(
@@ -100,23 +87,6 @@ final class VacuumCheck {
             return "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.";
         }
         return objection;
-    }
-
-    /** False for a table of entries alone, judged by one of them. */
-    private boolean mayHaveFiles(TableState state) {
-        return state.files().runs().stream()
-                .filter(run -> run.liveRows() > 0)
-                .max(Comparator.comparingInt(LiveRun::liveRows))
-                .map(run -> new KeyMerge(List.of(table.storage().open(run)), 1 << 16))
-                .filter(KeyMerge::advance)
-                .map(KeyMerge::cursor)
-                .filter(VacuumCheck::isInFolder)
-                .map(entry -> table.dataFiles().size(entry.path()) >= 0)
-                .orElse(true);
-    }
-
-    private static boolean isInFolder(EntryCursor entry) {
-        return (entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(entry.path());
     }
 
     /** Whether {@link #objectionIn} need not ask the store. */
@@ -214,19 +184,33 @@ final class VacuumCheck {
     }
 
     private @Nullable String firstAbsent(Function<RunRef, RoaringBitmap> rows) {
+        Storage storage = table.storage();
+        List<MaskedRun> chosen = new ArrayList<>();
         for (RunRef run : addRuns) {
-            EntryCursor entries = table.storage().runs().open(run).entries(rows.apply(run));
+            RoaringBitmap ofRun = rows.apply(run);
+            if (!ofRun.isEmpty()) {
+                chosen.add(storage.openOnly(run, ofRun));
+            }
+        }
+        String absent = new FileSearch(storage, table.dataFiles()).anyAbsent(chosen);
+        return absent != null ? absent : firstUnreadable(chosen);
+    }
+
+    private @Nullable String firstUnreadable(List<MaskedRun> chosen) {
+        if (table.head().peek().definition().root() == null) {
+            return null;
+        }
+        for (MaskedRun run : chosen) {
+            KeyMerge entries = new KeyMerge(List.of(run), 0);
             for (boolean more = entries.advance(); more; ) {
-                List<String> batch = new ArrayList<>();
                 List<String> imported = new ArrayList<>();
-                for (; more && batch.size() + imported.size() < FILES_AT_ONCE; more = entries.advance()) {
-                    if (Names.isValid(entries.path())) {
-                        (isInFolder(entries) ? batch : imported).add(entries.path());
+                for (; more && imported.size() < FILES_AT_ONCE; more = entries.advance()) {
+                    EntryCursor entry = entries.cursor();
+                    if ((entry.flags() & RowBatch.EXTERNAL) != 0 && Names.isValid(entry.path())) {
+                        imported.add(entry.path());
                     }
                 }
-                String absent = Stream.concat(absentAmong(batch, table.dataFiles()), unreadableAmong(imported))
-                        .findFirst()
-                        .orElse(null);
+                String absent = unreadableAmong(imported).findFirst().orElse(null);
                 if (absent != null) {
                     return absent;
                 }

@@ -25,6 +25,8 @@ public final class WriteOutcome {
     private static final String OTHER_COLUMNS =
             "The table's columns have changed since the actions were read. Nothing was written.";
 
+    private static final String KEY_USED = "This Idempotency-Key was used for version ";
+
     private final TableLog table;
     private final CommitRequest request;
     private final KeySearch key;
@@ -53,12 +55,20 @@ public final class WriteOutcome {
     public static Optional<CommitResult> ofLandedCopy(TableLog table, CommitRequest request, TableState state) {
         table.requireSame(state, request.tableId());
         WriteOutcome outcome = new WriteOutcome(table, request);
-        return Optional.ofNullable(outcome.earlierIn(state)).map(outcome::answerFrom);
+        Optional<CommitResult> answer =
+                Optional.ofNullable(outcome.earlierIn(state)).map(outcome::answerFrom);
+        answer.ifPresent(landed -> table.head().requireMilestoneOf(landed.version(), state));
+        return answer;
     }
 
     /** Whether a refusal may only mean that the sender knows an older table, or older columns, than the sequencer. */
     public static boolean mayStemFromOldDefinition(LedgerlineException refusal) {
         return refusal.code() == ErrorCode.NOT_FOUND || refusal.detail().equals(OTHER_COLUMNS);
+    }
+
+    /** Whether a refusal says that the key's commit had other actions, which may only have been read by other columns. */
+    public static boolean isKeyUsed(LedgerlineException refusal) {
+        return refusal.detail().startsWith(KEY_USED);
     }
 
     /** Whether the answer needs no look at the actions. */
@@ -136,7 +146,7 @@ public final class WriteOutcome {
         if (answer != null) {
             return answer;
         }
-        String used = "This Idempotency-Key was used for version " + earlier.version();
+        String used = KEY_USED + earlier.version();
         // With a schemaId, the sender first reads the actions again, by the columns of that version.
         if (sent == null
                 || request.schemaId() != null

@@ -69,7 +69,7 @@ public sealed interface Outcome {
                     .orElse(null);
         }
 
-        /** After the others, a writer may follow the message's advice and send the same commit again. */
+        /** After the others, a writer may mend the commit and keep its key, so they bind only exact copies. */
         public static boolean lastsForCommits(ErrorCode code) {
             Cause cause = withStatus(code.status());
             return cause != null && cause != NOT_FOUND && cause != BAD_REQUEST;

@@ -80,6 +80,15 @@ public final class MergeTracker {
         return receipt == null ? null : receipt.version();
     }
 
+    /** The same, as the answer to a repeat of its commit. */
+    public static @Nullable Long answerOf(TableLog table, TableState served, RunId id) {
+        Long version = versionOf(table, served, id);
+        if (version != null) {
+            table.head().requireMilestoneOf(version, served);
+        }
+        return version;
+    }
+
     /** The id for an attempt to open a merge. All attempts with one key and request differ only in their slots. */
     public static RunId newId(TableState state, MergeRequest request, String key) {
         CommitRequest.requireShort("Idempotency-Key", key);
@@ -213,7 +222,7 @@ public final class MergeTracker {
     }
 
     private long requireCommitted(TableState state, RunId id) {
-        Long version = versionOf(table, state, id);
+        Long version = answerOf(table, state, id);
         if (version == null) {
             throw notOpen(id);
         }

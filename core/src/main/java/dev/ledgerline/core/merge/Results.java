@@ -79,14 +79,6 @@ public final class Results {
         }
     }
 
-    /** Throws {@code conflict} if the merge is open and lacks a result. Cleanup takes those of a merge that has ended. */
-    public void requireAll(Entry.MergeOpened merge) {
-        List<Integer> missing = new MergeObjects(storage, merge.id()).missingTasks(merge.tasks());
-        if (!missing.isEmpty() && table.current().merge(merge.id()).isPresent()) {
-            throw unfinished(merge, missing);
-        }
-    }
-
     /**
      * All results as one. Refuses the commit if a task lacks a result, or if two results name one path.
      *
@@ -153,7 +145,8 @@ public final class Results {
         new MergeObjects(storage, merge.id()).requireNoneLost(missing);
         return LedgerlineException.conflict(
                 missing.size() + " of the merge's " + merge.tasks() + " tasks have no result yet, such as "
-                        + missing.subList(0, Math.min(10, missing.size())) + ". Nothing was written.",
+                        + missing.subList(0, Math.min(10, missing.size()))
+                        + ". Nothing was written. Send the next try with a new Idempotency-Key.",
                 table.head().peek().version());
     }
 

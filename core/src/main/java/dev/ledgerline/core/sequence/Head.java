@@ -175,6 +175,19 @@ public final class Head {
         return work.apply(found);
     }
 
+    /**
+     * Comes before a repeat is told, from a served {@code state}, that its write is {@code version}. A state shows a slot
+     * before the milestone that lets the first copy be answered.
+     */
+    public void requireMilestoneOf(long version, TableState state) {
+        check.requireMilestone(state, reached -> reached.version() >= version);
+    }
+
+    /** The same for a write that made no version, and so may be the last that {@code state} has. */
+    public void requireMilestoneOf(TableState state) {
+        check.requireMilestone(state, reached -> reached.slot() >= state.slot());
+    }
+
     /** Reads the log unless that has been done. Callers that come during the first reading need no second one. */
     public void load() {
         probes.alone("reading the log", () -> {});

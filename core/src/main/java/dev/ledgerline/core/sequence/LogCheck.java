@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -203,6 +204,20 @@ final class LogCheck {
                 log.milestones().add(confirmed);
             }
         });
+    }
+
+    /** The same in any process. It writes nothing if the store's newest {@code isEnough}, so a full store can answer. */
+    void requireMilestone(TableState served, Predicate<Milestones.Milestone> isEnough) {
+        if (served.stamp() == null || log.milestones().covers(served.slot())) {
+            return;
+        }
+        try {
+            if (log.milestones().newest().filter(isEnough).isEmpty()) {
+                requireMilestone(served.slot(), milestoneOf(served));
+            }
+        } catch (StoreException e) {
+            throw Pipeline.outcomeUnknown(e.detail());
+        }
     }
 
     /** For a state of format 3 or later. */

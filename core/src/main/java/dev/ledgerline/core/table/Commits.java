@@ -30,6 +30,7 @@ import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.StoreException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -194,17 +195,23 @@ final class Commits {
         if (!known.exists() || !pin.allows(known.id()) || Repeats.statesOtherColumns(known, options)) {
             return Pending.done(byNewestColumns.get());
         }
-        return Pending.begin(() -> send(known, read(known, lines, length, options)))
+        AtomicBoolean isRead = new AtomicBoolean();
+        return Pending.begin(() -> {
+                    CommitRequest request = read(known, lines, length, options);
+                    isRead.set(true);
+                    return send(known, request);
+                })
                 .map(result -> {
                     pin.require(known.id());
                     return result;
                 })
                 .recovering(LedgerlineException.class, e -> {
-                    boolean mayReadOtherwise = e.code() == ErrorCode.BAD_REQUEST
+                    boolean isLogged = isRead.get() && options.idempotencyKey() != null && !WriteOutcome.isKeyUsed(e);
+                    boolean mayReadOtherwise = (e.code() == ErrorCode.BAD_REQUEST && !isLogged)
                             || (WriteOutcome.mayStemFromOldDefinition(e)
                                     && !Objects.equals(table.current().identity(), known.identity()));
                     if (!mayReadOtherwise) {
-                        if (e.code() == ErrorCode.CONFLICT) {
+                        if (e.code() == ErrorCode.CONFLICT || e.code() == ErrorCode.BAD_REQUEST) {
                             pin.require(known.id());
                         }
                         throw e;

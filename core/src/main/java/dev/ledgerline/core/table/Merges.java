@@ -86,6 +86,7 @@ public final class Merges {
         }
         String hold = Entry.MergeOpened.keyOf(attempt);
         if (earlier != null) {
+            table.head().requireMilestoneOf(state);
             state.pin(hold).ifPresent(left -> release(state, hold));
             return get(earlier.toString());
         } else if (!state.definition().packsInTurns()) {
@@ -284,7 +285,7 @@ public final class Merges {
                 ? recovery.around(
                                 state,
                                 table::current,
-                                head -> Optional.ofNullable(MergeTracker.versionOf(table, head, merge)))
+                                head -> Optional.ofNullable(MergeTracker.answerOf(table, head, merge)))
                         .orElse(null)
                 : null;
         if (version != null) {
@@ -295,10 +296,6 @@ public final class Merges {
                         || table.head().leads(state)
                 ? null
                 : new Results(table).gatherForSequencer(open);
-        if (open != null && gathered == null && stated.idempotencyKey() == null) {
-            // The log's refusal would bind the next try too. So none is asked for, and no call is left that could land.
-            new Results(table).requireAll(open);
-        }
         try {
             // An open merge has not been committed, however old the request is.
             return router.begin(new Request.CommitMerge(merge, stated, gathered), AgeCheck.NONE, table.pin())

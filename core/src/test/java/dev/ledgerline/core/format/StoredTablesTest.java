@@ -4,11 +4,9 @@ import static dev.ledgerline.core.format.SampleHistory.NEWEST;
 import static dev.ledgerline.core.format.SampleHistory.OLDEST;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.condition.Condition;
@@ -21,7 +19,6 @@ import dev.ledgerline.core.verify.Inspector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -177,27 +174,17 @@ class StoredTablesTest {
     }
 
     @Test
-    void anEntryOldEnoughForFormat1ToHaveVacuumedNeedsItsFile() {
+    void aPathThatFormat1HasVacuumedNeedsItsFileWhateverItsDate() {
         MemoryStore store = SampleTable.unzip(Path.of("src/test/resources/formats/1.zip"));
         SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path));
         try (SampleTable sample = SampleTable.open(store)) {
             assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE, 1))
                     .hasMessageContaining("has no file");
-            assertThat(sample.add(9999, Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()))
-                    .isEqualTo(NEWEST + 1);
+            assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE))
+                    .hasMessageContaining("has no file");
 
             store.create("t/" + SampleHistory.path(SampleTable.VACUUMED_FILE));
-            assertThat(sample.add(SampleTable.VACUUMED_FILE, 1)).isEqualTo(NEWEST + 2);
-        }
-    }
-
-    @Test
-    @KnownBug(value = "path-vacuumed-in-format-1", failsWith = "the refusal of a path without a file")
-    void aFileThatFormat1HasVacuumedIsKeptOutAlsoIfItsEntryHasNoDate() {
-        try (SampleTable sample = SampleTable.open(SampleTable.unzip(Path.of("src/test/resources/formats/1.zip")))) {
-            assertThat(catchThrowable(() -> sample.add(SampleTable.VACUUMED_FILE)))
-                    .as("the refusal of a path without a file")
-                    .isNotNull();
+            assertThat(sample.add(SampleTable.VACUUMED_FILE, 1)).isEqualTo(NEWEST + 1);
         }
     }
 

@@ -18,7 +18,6 @@ import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.vacuum.TombstoneLimit;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -61,7 +60,7 @@ final class Client {
         if (write.name.hashCode() % 3 == 0) {
             write.options = write.options.withStoredAfter(truth.newestPosition);
         }
-        storeFiles(write);
+        world.storeFiles(write);
         boolean stored = world.chance(20);
         send(write, (table, options) -> {
             try (ChangeBuilder builder = table.newChange()) {
@@ -71,16 +70,6 @@ final class Client {
         });
     }
 
-    /** Names are used again, so a file may replace a dead one that vacuum is about to delete. */
-    private void storeFiles(Write write) {
-        write.storedItsFiles = true;
-        for (String path : write.edit.adds().keySet()) {
-            String name = TableFixture.NAME + "/" + path;
-            world.store.delete(List.of(name));
-            world.store.create(name, ByteBuffer.allocate(1));
-        }
-    }
-
     /** Sends the last epoch again, or the next. */
     void stream() {
         Write write = truth.newWrite();
@@ -88,6 +77,7 @@ final class Client {
         long last = truth.epochsAt(truth.model.version()).getOrDefault(app, 0L);
         write.edit = Edit.add("batch-" + write.name, 1);
         write.options = write.options.withEpoch(app, last + Scenario.oneOf(random, 0, 1, 1));
+        world.storeFiles(write);
         byte[] lines = write.edit.jsonLines(true);
         send(write, (table, options) -> {
             CommitResult result = table.commitLines(lines, lines.length, options);

@@ -97,6 +97,7 @@ final class Contention {
     private void commit(Ledger ledger) {
         Write write = world.truth.newWrite();
         write.edit = Edit.add("outside-" + write.name, 1);
+        world.storeFiles(write);
         Write.Attempt attempt = write.newAttempt(world.truth.revealedVersion());
         CommitOptions options = CommitOptions.NONE.withAuthor(attempt.author);
         world.referee.write(

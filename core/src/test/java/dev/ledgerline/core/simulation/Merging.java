@@ -51,7 +51,7 @@ final class Merging {
         write.options = CommitOptions.NONE.withReadVersion(info.readVersion()).withSerializable(serializable);
         assertThat(info.files()).isEqualTo(MergePromises.planned(truth, write).size());
         merges.put(info.id(), write);
-        for (int poll = 0; poll < POLLS && !(commit(analyst, write) && world.chance(60)); poll++) {
+        for (int poll = 0; poll < POLLS && !(commit(analyst, write, poll) && world.chance(60)); poll++) {
             // The analyst lends a hand, so that two results race for one task.
             carryOut(analyst, write, world.random.nextInt(info.tasks()));
             if (world.chance(8)) {
@@ -74,10 +74,11 @@ final class Merging {
         return write != null;
     }
 
-    private boolean commit(Client analyst, Write write) {
+    private boolean commit(Client analyst, Write write, int poll) {
+        CommitOptions options = CommitOptions.NONE.withIdempotencyKey(poll == 0 ? null : "try-" + poll);
         Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
         Optional<Long> version = analyst.ask(
-                table -> world.referee.write(attempt, () -> table.merges().commit(write.merge.info.id())));
+                table -> world.referee.write(attempt, () -> table.merges().commit(write.merge.info.id(), options)));
         version.ifPresent(unused -> truth.count("merge committed"));
         return version.isPresent();
     }
@@ -122,6 +123,7 @@ final class Merging {
                     .computeIfAbsent(task, unused -> new ArrayList<>())
                     .add(result);
         }
+        world.storeFiles(result);
         boolean stored = world.chance(50);
         client.ask(table -> {
             try (ChangeBuilder builder = table.merges().newResult(id)) {

@@ -105,6 +105,7 @@ final class Simulation {
         for (Network.Coordinator coordinator : world.network.coordinators()) {
             Write write = world.truth.newWrite();
             write.edit = Edit.add("after-" + write.name, 1);
+            world.storeFiles(write);
             Write.Attempt attempt = write.newAttempt(world.truth.revealedVersion());
             CommitOptions options = CommitOptions.NONE.withAuthor(attempt.author);
             Optional<Long> served = world.network.request(inspector, coordinator, ledger -> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.TableFixture;
@@ -24,6 +25,7 @@ class StoreRequestsTest {
     private static final Set<Kind> REQUESTS = Set.of(Kind.CREATE, Kind.READ, Kind.LIST, Kind.DELETE);
 
     private int files;
+    private TableDefinition definition = TableFixture.FILES_OPTIONAL;
 
     private record Cost(long requests, long listings, long roundTrips) {}
 
@@ -32,6 +34,14 @@ class StoreRequestsTest {
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @CsvSource({"true,9,4", "false,10,10"})
+    void aCommitThatNeedsItsFile(boolean remote, int requests, int roundTrips) {
+        definition = TableFixture.DEFINITION;
+
+        assertThat(costAt("sequencer", remote, 5, this::commit)).isEqualTo(new Cost(requests, 0, roundTrips));
     }
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
@@ -53,7 +63,7 @@ class StoreRequestsTest {
         try (Bench bench = new Bench(1, remote, step -> REQUESTS.contains(step.kind()) ? ROUND_TRIP : Duration.ZERO)) {
             bench.run(() -> {
                 Bench.Node sequencer = bench.start("sequencer");
-                sequencer.ledger.create(TableFixture.NAME, TableFixture.DEFINITION);
+                sequencer.ledger.create(TableFixture.NAME, definition);
                 for (int i = 0; i < 3; i++) {
                     commit(sequencer);
                     read(sequencer);
@@ -82,6 +92,7 @@ class StoreRequestsTest {
     }
 
     private void commit(Bench.Node node) {
+        node.store.objects().create(TableFixture.NAME + "/file-" + files);
         byte[] add = "{\"add\":{\"path\":\"file-%d\",\"size\":1}}\n"
                 .formatted(files++)
                 .getBytes(UTF_8);

@@ -7,6 +7,9 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.ManualClock;
+import dev.ledgerline.core.table.Model;
+import dev.ledgerline.core.table.TableFixture;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -103,5 +106,19 @@ final class World implements AutoCloseable {
     @Override
     public void close() {
         disks.values().forEach(LocalDisk::close);
+    }
+
+    void storeFiles(Write write) {
+        write.storedItsFiles = true;
+        storeFiles(write.edit);
+    }
+
+    /** Names are used again, so a file may replace a dead one that vacuum is about to delete. */
+    void storeFiles(Model.Edit edit) {
+        for (String path : edit.adds().keySet()) {
+            String name = TableFixture.NAME + "/" + path;
+            store.delete(List.of(name));
+            store.create(name, ByteBuffer.allocate(1));
+        }
     }
 }

@@ -43,7 +43,7 @@ import java.util.function.Predicate;
 final class Cluster implements AutoCloseable {
     static final Duration RETENTION = Duration.ofMinutes(30);
     static final TableDefinition DEFINITION =
-            TableFixture.DEFINITION.withCheckpointInterval(3).withRetention(RETENTION);
+            TableFixture.FILES_OPTIONAL.withCheckpointInterval(3).withRetention(RETENTION);
 
     final Model model;
     final ManualClock clock;

@@ -27,7 +27,7 @@ class CommitLinesTest {
             "stats":"{\\"numRecords\\":1,\\"minValues\\":{\\"kg\\":5},\\"maxValues\\":{\\"kg\\":6}}"}}
             """;
 
-    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
+    private final Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL);
     private final Cluster.Node sequencer = cluster.start("one");
     private final Cluster.Node follower = cluster.start("two");
 

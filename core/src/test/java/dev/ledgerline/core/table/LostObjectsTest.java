@@ -337,7 +337,7 @@ class LostObjectsTest {
     }
 
     private static Cluster withoutCheckpoints() {
-        return new Cluster(TableFixture.DEFINITION);
+        return new Cluster(TableFixture.FILES_OPTIONAL);
     }
 
     private static Node followerBehind(Cluster cluster, boolean remote) {

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
@@ -90,7 +91,8 @@ class MergeRacesTest {
     @Test
     void aHandleCountsOnlyOnceItIsHandedIn() {
         Runnable checkedFirst = prepare(other.stored(Edit.remove("file-2")));
-        assertRefused(ErrorCode.CONFLICT, () -> other.table().merges().commit(merge));
+        CommitOptions early = CommitOptions.NONE.withIdempotencyKey("early");
+        assertRefused(ErrorCode.CONFLICT, () -> other.table().merges().commit(merge, early));
 
         prepare(other.stored(RESULT)).run();
         checkedFirst.run();

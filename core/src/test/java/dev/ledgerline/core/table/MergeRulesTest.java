@@ -105,7 +105,7 @@ class MergeRulesTest {
     @Test
     void theFirstResultCountsAndARepeatedCommitGivesTheSameVersion() {
         String id = readyToCommit(MergeRequest.of(PLANNED, 2));
-        assertRefused(ErrorCode.CONFLICT, () -> merges().commit(id));
+        assertRefused(ErrorCode.CONFLICT, () -> merges().commit(id, CommitOptions.NONE.withIdempotencyKey("early")));
         assertThat(merges().get(id).missingTasks()).containsExactly(1);
         handIn(id, 1, new Edit(Map.of(), Set.of()));
         handIn(id, 0, Edit.remove("b"));

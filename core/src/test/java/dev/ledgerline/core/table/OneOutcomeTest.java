@@ -330,8 +330,7 @@ class OneOutcomeTest {
         Merges merges = follower.table().merges();
         sequencer.commit(Edit.remove("file-1"));
         String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
-        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, KEYED));
-        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("no result yet");
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge, KEYED)).hasMessageContaining("no result yet");
         follower.handIn(merge, 0, Edit.remove("file-1"));
         assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("not live");
         sequencer.table().restore(2, CommitOptions.NONE);
@@ -364,11 +363,10 @@ class OneOutcomeTest {
         calls.forEach(Cluster.Delivery::arrive);
 
         assertThat(sequencer.version()).isEqualTo(2);
-        assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
+        assertThat(follower.table().merges().commit(merge, KEYED)).isEqualTo(3);
     }
 
     @Test
-    @KnownBug(value = "early-merge-commit-landed-later", failsWith = "the version after the copy of a refused commit")
     void norDoesACopyThatReachesItsCoordinatorAfterTheLastResult() {
         String merge = sequencer.table().merges().open(MERGE).id();
         ThrowingCallable request = () -> follower.table().merges().commit(merge);
@@ -380,7 +378,9 @@ class OneOutcomeTest {
         assertThat(sequencer.version())
                 .as("the version after the copy of a refused commit")
                 .isEqualTo(2);
-        assertThat(refusal).hasMessageContaining("no result yet");
+        assertThat(refusal).hasMessageContainingAll("no result yet", "give it an Idempotency-Key");
+        assertThat(follower.table().merges().commit(merge, KEYED)).isEqualTo(3);
+        assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
     }
 
     @Test

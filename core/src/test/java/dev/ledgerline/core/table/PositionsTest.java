@@ -31,7 +31,7 @@ class PositionsTest {
     private static final CommitOptions KEYED = CommitOptions.NONE.withIdempotencyKey("key");
 
     private final Cluster cluster =
-            new Cluster(TableFixture.DEFINITION.withCheckpointInterval(1000).withRetention(Duration.ofDays(100)));
+            new Cluster(TableFixture.FILES_OPTIONAL.withCheckpointInterval(1000).withRetention(Duration.ofDays(100)));
     private Node sequencer;
     private Node follower;
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.sequence.TableLog;
@@ -107,7 +106,7 @@ class ReplacedFolderTest {
     void aCopyWithTheSameLogTakesNoCommitOfAFileThatItLacks() throws IOException {
         swapInACopyWithoutOneFile();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
 
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
@@ -119,7 +118,7 @@ class ReplacedFolderTest {
         swapInACopyWithoutOneFile();
         serving = open();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
     }
@@ -137,7 +136,6 @@ class ReplacedFolderTest {
 
     /** That is all which {@code rsync --delete} does to a folder with the same log. */
     @Test
-    @KnownBug(value = "write-across-a-replaced-folder", failsWith = "the refusal of a deleted file")
     void aFileThatIsDeletedBeforeItsCommitIsMissed() throws IOException {
         storeFiles("kept", "undone-1", "undone-2", "own");
         Files.delete(folder.resolve(NAME).resolve("own"));

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A backup is put back over a table that is being served, as by rsync --delete or by setting a bucket back. */
 class RestoreByHandTest {
     @AutoClose
-    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
+    private final Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL);
 
     private boolean isRemote;
     private MemoryStore backup;

@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -44,6 +45,10 @@ public final class TableFixture implements AutoCloseable {
     public static final String NAME = "t";
     public static final TableDefinition DEFINITION =
             TableDefinition.of(List.of(Field.of("id", DataType.Primitive.LONG)), List.of());
+
+    /** For tests that store the files of only some of their commits. */
+    public static final TableDefinition FILES_OPTIONAL =
+            DEFINITION.withProperties(Map.of(TableProperties.REQUIRE_FILES, "false"));
 
     public static final TableDefinition KEYED = DEFINITION
             .withColumns(List.of(Field.of("shipment", DataType.Primitive.LONG)))

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A table's folder is being copied into place by hand, and lacks only slots that no running coordinator has seen. */
 class UnfinishedCopyTest {
     @AutoClose
-    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
+    private final Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL);
 
     @ParameterizedTest(name = "remote: {0}, stopped cleanly: {1}, {2} slots to come")
     @CsvSource({"false,true,1", "false,true,4", "false,false,1", "false,false,3", "true,true,3", "true,false,1"})

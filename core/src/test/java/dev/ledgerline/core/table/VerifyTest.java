@@ -73,7 +73,7 @@ class VerifyTest {
 
     @Test
     void runsAreReadOnlyWithMemoryReservedForIt() {
-        try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
+        try (Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL)) {
             Cluster.Node node = cluster.start();
             node.append(20);
             node.table().checkpoint(true);
@@ -146,7 +146,7 @@ class VerifyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void eachOnlyCopyIsNamedWhateverTheProcessHasCached(boolean isFarAway) {
-        try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
+        try (Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL)) {
             Cluster.Node node = isFarAway ? cluster.startFarAway("") : cluster.start();
             node.append(3);
             node.table().commit(node.stored(Model.Edit.add("large", 1)), CommitOptions.NONE);

@@ -1,5 +1,7 @@
 package dev.ledgerline.bench.synth;
 
+import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.model.Arrivals;
 import dev.ledgerline.bench.model.Column;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -98,8 +101,11 @@ public final class Synthesizer {
     }
 
     private void write(Store root, String name, Duration retention, Resources resources) {
-        TableSeeder seeder = TableSeeder.create(
-                root, resources, name, table.spec().definition().withRetention(retention), createdAt);
+        TableDefinition definition = table.spec()
+                .definition()
+                .withRetention(retention)
+                .withProperties(Map.of(TableProperties.REQUIRE_FILES, "false"));
+        TableSeeder seeder = TableSeeder.create(root, resources, name, definition, createdAt);
         // Without a cache, which would fill the local disk with what is not read again.
         Runs runs = new Runs(Catalog.placementOf(root, name).logFolder(Stores.open(root.location())), resources);
         Storage cached = Storage.in(Catalog.placementOf(root, name).logFolder(root), resources);

@@ -1,0 +1,184 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.table.Model.Edit;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A commit needs its files, unless its table has entries alone. */
+class RequiredFilesTest {
+    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
+    private final Cluster.Node node = cluster.start("a");
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private static Edit adds(String prefix, int count) {
+        return new Edit(
+                IntStream.range(0, count).boxed().collect(Collectors.toMap(i -> prefix + i, i -> 1L)), Set.of());
+    }
+
+    private void store(Edit edit) {
+        edit.adds().keySet().forEach(path -> cluster.store.create(cluster.dataFile(path)));
+    }
+
+    private long send(Edit edit) {
+        return node.send(edit, CommitOptions.NONE);
+    }
+
+    private void state(String requireFiles) {
+        Map<String, String> properties = Collections.singletonMap(TableProperties.REQUIRE_FILES, requireFiles);
+        node.table().alter(new TableChange(List.of(), null, properties), CommitOptions.NONE);
+    }
+
+    private static void assertLacks(String path, ThrowingCallable commit) {
+        assertRefused(ErrorCode.CONFLICT, commit).hasMessageContaining("'" + path + "', which has no file");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "1,true", "100,true", "5000,false", "5000,true"})
+    void oneAbsentFileRefusesTheCommit(int files, boolean isRemote) {
+        node.append(1);
+        Cluster.Node other = cluster.start("b");
+        if (isRemote) {
+            node.store.moveFarAway();
+        }
+        Edit edit = adds("day=1/f", files);
+        store(edit);
+        String lost = "day=1/f" + (files - 1);
+        cluster.store.delete(List.of(cluster.dataFile(lost)));
+
+        assertLacks(lost, () -> other.send(edit, CommitOptions.NONE));
+
+        cluster.store.create(cluster.dataFile(lost));
+        assertThat(other.send(edit, CommitOptions.NONE)).isEqualTo(2);
+    }
+
+    @Test
+    void theRefusalLastsAndARepeatOfASuccessNeedsNoFile() {
+        node.append(3);
+        CommitOptions first = CommitOptions.NONE.withIdempotencyKey("first");
+        CommitOptions second = CommitOptions.NONE.withIdempotencyKey("second");
+        assertLacks("late", () -> node.send(Edit.add("late", 1), first));
+        store(Edit.add("late", 1));
+
+        assertLacks("late", () -> node.send(Edit.add("late", 1), first));
+        assertThat(node.send(Edit.add("late", 1), second)).isEqualTo(4);
+        cluster.store.delete(List.of(cluster.dataFile("late")));
+        assertThat(node.send(Edit.add("late", 1), second)).isEqualTo(4);
+    }
+
+    @Test
+    void aWritersPositionExcusesNoFile() {
+        node.append(1);
+        Table table = node.table();
+        table.describe(At.newest());
+
+        assertLacks("x", () -> node.send(Edit.add("x", 1), CommitOptions.NONE.withStoredAfter(table.position())));
+    }
+
+    @Test
+    void aMergeNeedsItsFilesAtItsCommit() {
+        node.append(1);
+        Merges merges = node.table().merges();
+        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
+        Edit result = adds("m", 400);
+        store(result);
+        node.handIn(merge, 0, result);
+        cluster.store.delete(List.of(cluster.dataFile("m7")));
+
+        assertLacks("m7", () -> merges.commit(merge));
+
+        cluster.store.create(cluster.dataFile("m7"));
+        assertThat(merges.commit(merge, CommitOptions.NONE.withIdempotencyKey("anew")))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aTableOfEntriesAloneIsSoonAskedNothing() {
+        send(adds("entry-", 100));
+        send(Edit.add("entry-a", 1));
+        List<StoreStep> steps = node.store.recordSteps();
+
+        IntStream.range(0, 20).forEach(i -> send(Edit.add("entry-b" + i, 1)));
+
+        assertThat(node.version()).isEqualTo(22);
+        assertThat(steps).noneMatch(step -> step.name().startsWith("t/entry-"));
+    }
+
+    @Test
+    void itNeedsFilesOnceMostOfItsEntriesHaveThem() {
+        send(adds("entry-", 100));
+        send(Edit.add("entry-a", 1));
+        store(adds("real-", 300));
+        send(adds("real-", 300));
+
+        assertLacks("x", () -> send(Edit.add("x", 1)));
+    }
+
+    @Test
+    void aRestoreCanBringTheRuleBack() {
+        node.append(1);
+        state("false");
+        send(adds("entry-", 100));
+        state(null);
+        send(Edit.add("entry-a", 1));
+
+        node.table().restore(1, CommitOptions.NONE);
+
+        assertLacks("x", () -> send(Edit.add("x", 1)));
+    }
+
+    @Test
+    void aFewLostFilesDoNotLiftTheRule() {
+        node.append(5);
+        cluster.store.delete(List.of(cluster.dataFile("file-1"), cluster.dataFile("file-5")));
+
+        assertLacks("x", () -> send(Edit.add("x", 1)));
+    }
+
+    @Test
+    void thePropertyDecidesEitherWay() {
+        state("true");
+        assertLacks("first", () -> send(Edit.add("first", 1)));
+        store(Edit.add("first", 1));
+        send(Edit.add("first", 1));
+
+        state("false");
+        List<StoreStep> steps = node.store.recordSteps();
+
+        assertThat(send(Edit.add("later", 1))).isEqualTo(4);
+        assertThat(steps).noneMatch(step -> step.name().equals("t/later"));
+        assertRefused(ErrorCode.BAD_REQUEST, () -> state("no"));
+    }
+
+    @Test
+    @KnownBug(value = "write-across-a-replaced-folder", failsWith = "the refusal of a deleted file")
+    void theFirstFileOfAnEmptyTableIsMissedToo() {
+        assertThat(catchThrowable(() -> send(Edit.add("first", 1))))
+                .as("the refusal of a deleted file")
+                .isNotNull();
+    }
+}
