@@ -88,7 +88,9 @@ class KeysTest(rig.Cluster):
         (folder / "text.parquet").write_text("id\n7\n")
         for path in ("mistyped.parquet", "damaged.parquet", "text.parquet"):
             self.add(table, path)
+        (folder / "missing.parquet").touch()
         self.http("POST", f"{table.name}/commits", {"add": {"path": "missing.parquet", "size": 99}})
+        (folder / "missing.parquet").unlink()
         self.command("alter", table.name, "--key-columns", "id,code")
         self.assertIn("No worker", self.command("describe", table.name))
         version = table.version()

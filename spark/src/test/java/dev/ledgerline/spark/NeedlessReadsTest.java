@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.PlanRequest;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
@@ -127,6 +129,7 @@ class NeedlessReadsTest extends OnSpark {
             List<DataFile> small = IntStream.range(0, 10_001)
                     .mapToObj(i -> DataFile.of("f" + i, 100))
                     .toList();
+            client.table("shared").alter(new TableChange(List.of(), null, Map.of("requireFiles", "false")));
             client.table("shared").commit(Actions.of(small, List.of()));
             List<FilePart> parts = tasksOf(spark.table("ledger.shared")).stream()
                     .flatMap(TaskInput::parts)

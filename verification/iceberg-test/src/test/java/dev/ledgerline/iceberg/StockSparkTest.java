@@ -566,6 +566,7 @@ class StockSparkTest extends StockSpark {
         List<DataFile> absent = IntStream.range(0, 25_000)
                 .mapToObj(i -> DataFile.of("absent-" + i, 1))
                 .toList();
+        client.table("paged").alter(new TableChange(List.of(), null, Map.of("requireFiles", "false")));
         client.table("paged").commit(Actions.of(absent, List.of()));
 
         assertThat(withDeletes("paged", "a")).isEmpty();
@@ -774,6 +775,7 @@ class StockSparkTest extends StockSpark {
         append("far", parquet("SELECT 1L AS a"));
         TableClient far = client.table("far");
         far.alter(ADD_COLUMN);
+        far.alter(new TableChange(List.of(), null, Map.of("requireFiles", "false")));
         for (int i = 0; i < 101; i++) {
             far.commit(Actions.of(List.of(DataFile.of("absent-" + i, 1)), List.of()));
         }
