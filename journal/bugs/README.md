@@ -69,10 +69,6 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 The [known issues](../../README.md#known-issues) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
-- [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
-- [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)
-- [A stale mark stopped the making of spares](stale-mark-stopped-spares.md)
-- [A followed compaction empties a column that Delta's schema lacks](followed-compaction-empties-a-column.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
@@ -88,10 +84,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Commits backed up without recovering at 600M files](commits-backed-up-at-600m-files.md)
 - [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
-- [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
-- [A backup beside Delta's vacuum missed the spares](backup-missed-the-spares.md)
-- [A restore brought back a lost imported file](restore-revived-a-lost-imported-file.md)
 - [An unreadable spill is called a defect](unreadable-spill-is-called-a-defect.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
@@ -127,7 +120,6 @@ None of these has a test. They come on top of the known issues that have no link
 | Log | With 1,200 clients on 1,200 tables at 256 MiB, on an overloaded machine, over 90% got `busy`. A repeated full checkpoint got no answer in 90 s after store faults | Seen once |
 | Commands | A query's own `x::VARCHAR = '-nan'` may miss rows, through [DuckDB's statistics](negative-nan-broke-the-row-feed.md) | Seen in DuckDB alone |
 | Spark | Above 10,000 files, a checkpoint may move the bounds of splits, so that the halves of a `randomSplit` overlap. An overwrite from a moved copy that is joined to a fresh read goes unguarded | Read; seen |
-| Python | `changed_rows` may refuse a file whose spare it reads | Read |
 | Merges | A task's result got "The body is cut off". A merge that had just been opened got `not_found` under kills and clock skips | Seen once each |
 | Keys | Filling keys may drop those of columns that are not yet key columns | Read |
 | Memory | A huge restore may overflow a heap of 256 MiB. Three restores of 4M in 60M files held | Read |
@@ -140,15 +132,23 @@ None of these has a test. They come on top of the known issues that have no link
 | Security | A chain that ends with two authorities is refused. The line `write TOKEN#note` revokes that token | Seen once; read |
 | Spark | `DELETE` through a view of a cached frame gives Spark's `INTERNAL_ERROR` | Seen |
 | Spark | A `foreachBatch` that fills over 1,000 folders may have overwrites refused | Read |
-| Delta | A data file that arrives after its import, or that a commit adds with `root`, gets no spare. A reused path keeps its stale copy if the new file has the same size and an old date | Read |
 | Engines | Trino refused an `int` column that DuckDB wrote as Parquet V2. PyIceberg fails to append a NaN partition value | Seen |
 | Commits | Keys that are kept for good grow without bound | Read |
 | Commits | A fresh position got `stale` just after a recovery | Seen once |
-| Backup | `--check` does not rebuild an earlier backup's index, and once advised giving up one that still recovered. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
+| Backup | `--check` does not rebuild an earlier backup's index. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
 | Delta | delta-rs's Arrow reader fails on an export whose list holds a null struct with a `NOT NULL` field. A followed compaction can bring in a column of nulls that `verify --data` later objects to | Seen |
 
 ## Fixed since 0.4.0
 
+- [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
+- [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)
+- [A stale mark stopped the making of spares](stale-mark-stopped-spares.md)
+- [A followed compaction empties a column that Delta's schema lacks](followed-compaction-empties-a-column.md)
+- [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
+- [A backup beside Delta's vacuum missed the spares](backup-missed-the-spares.md)
+- [A restore brought back a lost imported file](restore-revived-a-lost-imported-file.md)
+- [A file that a commit added under an imported root got no spare](file-under-the-root-had-no-spare.md)
+- [`backup --check` advised giving up a backup that recovered](check-gave-up-a-sound-backup.md)
 - [A merge's commit without a key landed after its `conflict` for a missing result](early-merge-commit-landed-later.md)
 - [A path that format 1 vacuumed could be added without its file](path-vacuumed-in-format-1.md)
 - [A commit landed after its `bad_request` or `not_found`](unfit-commit-landed-later.md)

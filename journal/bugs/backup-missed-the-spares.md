@@ -1,6 +1,6 @@
 # A backup beside Delta's vacuum missed the spares
 
-Open.
+Fixed.
 
 **Found by** an independent model tester (`verification/finds/operator/62`).
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** It chose between original and spare by one listing, which it kept for the whole command.
 
-**Left to try.** Turn to the spare when the original is missing.
+**Fix.** It looks for each original anew, and [turns to the spare](../one-rule-for-spares.md#readers) if that is missing or goes meanwhile.
 
-**Test.** Only that script, which CI does not run.
+**Test.** `SpareCopiesTest.aBackupOutlastsDeltasVacuum`, and that script.

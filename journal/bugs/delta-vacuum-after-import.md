@@ -1,6 +1,6 @@
 # Delta's upkeep deletes an imported table's files
 
-Fixed: no rows are lost. A read that is under way can still fail. Listed as admin/18 and J11.
+Fixed. Listed as admin/18 and J11.
 
 **Found by** the project's own records, and shown by an independent model tester.
 
@@ -14,7 +14,7 @@ Another import makes up for the spares of an earlier release's, also those of re
 
 A plan cannot ask a bucket for each file, so it lists 1,000 names. For the rest it goes by a note of the Delta version up to which nothing was removed. While Delta's log ends there, its vacuum may delete none of the files. Otherwise the plan gives the copies.
 
-A table with commits of its own also follows Delta commits that only move rows. Each replaced file must still be live as it was imported, or deleted rows would come back.
+A table without spares that has commits of its own also follows Delta commits that only move rows. Each replaced file must still be live as it was imported, or deleted rows would come back.
 
 | Option | Why not |
 | --- | --- |
@@ -24,12 +24,10 @@ A table with commits of its own also follows Delta commits that only move rows. 
 | Links alone, with a warning elsewhere | The first fix. On S3 the rows were still lost. It remains as `--no-copies` |
 | Go by the table's Delta epoch in place of a note | A restore brings back files that Delta had removed by that epoch |
 
-**Still open.** A read that was planned before Delta's delete fails once, and an earlier export for good: the contract fixes the path, and Delta owns it.
+**Reads under way.** At first a read that was planned before Delta's delete failed once, and an earlier export for good, since the contract fixes the path.
+An independent model reviewer found that this holds only for programs that open a plan's paths themselves. Ledgerline's own now [find the spare](../one-rule-for-spares.md#readers).
 
-**Second reading.** An independent model reviewer finds that the argument holds only for programs that open a plan's paths themselves, since plans must give Delta's folder as `root`. It does not hold for Ledgerline's own readers or for exports.
-Left to try: the commands, Python and both connectors open the spare when a planned file is missing. An export names the spares from the start.
-
-**Test.** `SpareCopiesTest`. `LogReplayTest.anImportedFileOutlastsDeltasVacuum` and the tests after it, of which `aPlanOutlastsDeltasVacuum` is expected to fail, `aTableWithCommitsOfItsOwnFollowsDeltasCompactionsAndNothingElse`,
+**Test.** `SpareCopiesTest`. `LogReplayTest.anImportedFileOutlastsDeltasVacuum` and the tests after it, `aTableWithCommitsOfItsOwnFollowsDeltasCompactionsAndNothingElse`,
 and `PlanFormatTest.onlyAFileThatHasLeftTheRootIsPlannedUnderTheSpareRoot`.
 
 **Cost.** Where no link can be made, the import reads and writes all data once, and the data takes twice the room until Delta's folder is deleted.

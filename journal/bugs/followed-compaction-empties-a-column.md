@@ -1,6 +1,6 @@
 # A followed compaction empties a column that Delta's schema lacks
 
-Open.
+Fixed.
 
 **Found by** an independent model tester (`verification/finds/operator/65`).
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** Columns are compared only if Delta's metadata has changed.
 
-**Left to try.** Look for the table's further fields in the footers of the replaced files.
+**Fix.** A table that [keeps spares](../one-rule-for-spares.md) follows no compaction. Any other refuses to if it has a field that Delta's schema lacks. Footers cannot tell, since the replaced files may be gone.
 
-**Test.** Only that script, which CI does not run.
+**Test.** `LogReplayTest.aCompactionIsNotFollowedIfItCouldEmptyAColumnOfTheTables`, and that script.

@@ -1,6 +1,6 @@
 # An import beside Delta's vacuum lacked files
 
-Open.
+Fixed.
 
 **Found by** an independent model tester (`verification/finds/operator/61`).
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** Linking and copying passed over an absent file, and the spares still counted as complete.
 
-**Left to try.** Start again, or fail, if a live file is absent and Delta's log has moved on.
+**Fix.** [One rule for spares](../one-rule-for-spares.md). If Delta has removed the absent files since, the import starts again. Otherwise it is refused.
 
-**Test.** Only that script, which CI does not run.
+**Test.** `SpareCopiesTest.anImportStartsAgainIfDeltasVacuumTakesAFile`, and that script. It used to pass without a fix if its held request timed out, and now exits with 2 then.

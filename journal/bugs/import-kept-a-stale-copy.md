@@ -8,8 +8,8 @@ Fixed.
 
 **Cause.** A [copy](delta-vacuum-after-import.md) of the right size counted as the file's own.
 
-**Fix.** Their checksums are compared too, unless the copy was stored well after the file.
+**Fix.** Their checksums are compared too. The first fix skipped that if the copy was stored well after the file, and so missed a new file with an old date.
 
-**Test.** `SpareCopiesTest.aPathThatDeltaUsesAgainIsCopiedAgain`.
+**Test.** `SpareCopiesTest.aPathThatDeltaUsesAgainIsCopiedAgain`, and `aPathThatDeltaUsesAgainIsCopiedAgainHoweverOldItsFile`.
 
-**Cost.** An import that goes on after a kill reads the files that were copied in their first 15 minutes, and their copies. A new file of the same size that was given an old date is still missed.
+**Cost.** An import that goes on after a kill, or must replay Delta's whole log, reads the copies that it finds, and their files.

@@ -8,8 +8,8 @@ Fixed. Breaks D3.
 
 **Cause.** After any change of Delta's metadata, it compared Delta's columns with the table's newest ones.
 
-**Fix.** It first compares them with those of the last import. If that version has expired, it refuses as before.
+**Fix.** It first compares them with those of the last import. If that version has expired, it refuses as before. Since then, [an added column is refused again](followed-compaction-empties-a-column.md), with its true cause, but only in a table without spares.
 
-**Test.** `LogReplayTest.aTableWithColumnsOfItsOwnFollowsCompactionsUntilDeltasColumnsChange`.
+**Test.** `LogReplayTest.compactionsAreFollowedUntilDeltasColumnsChange`.
 
 **Cost.** Such a run reads the table's history back to the last import.

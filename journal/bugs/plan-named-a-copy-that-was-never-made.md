@@ -8,9 +8,6 @@ Fixed.
 
 **Cause.** Beyond one listing, a plan takes every file under the root for copied. Only an import makes copies.
 
-**Fix.** Such a commit first leaves a note for each file that has no copy, and plans give Delta's folder for those. The next import, even one that is refused, copies them and deletes the notes.
+**Fix.** At first such a commit left a note for each file without a copy. Those files were [still lost](file-under-the-root-had-no-spare.md), so now the commit is refused. Plans still heed the notes of earlier releases.
 
-**Test.** `SpareCopiesTest.beyondOneListingAFileThatNoImportBroughtIsPlannedWhereItIs`.
-
-**Cost.** On S3, a commit that adds files under the root, as a vector on an imported file does, looks for their copies. A plan that gives copies takes one more listing.
-With over 1,000 notes, plans give Delta's folder for all later paths until the next import.
+**Test.** `SpareCopiesTest.anEarlierReleasesTableKeepsItsSparesAndTheNextImportAddsThoseThatItLacks`.

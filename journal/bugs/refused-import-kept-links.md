@@ -10,6 +10,6 @@ Fixed. Broke the promise that vacuum removes a link which no version needs.
 
 **Fix.** A compaction's files are linked after it has been accepted. An import that is killed or overtaken between its links and its commit still leaves them, until a later one takes those files.
 
-**Test.** `LogReplayTest.aCompactedFileIsLinkedOnlyIfTheTableFollows`.
+**Test.** `LogReplayTest.aCompactedFileIsNotLinkedIfTheTableDoesNotFollow`.
 
 **Cost.** Those Delta commits are read again.

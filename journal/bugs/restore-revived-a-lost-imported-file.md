@@ -1,6 +1,6 @@
 # A restore brought back a lost imported file
 
-Open.
+Fixed.
 
 **Found by** an independent model tester (`verification/finds/operator/64`).
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** `LostFiles` skipped imported entries.
 
-**Left to try.** Look for the original or the spare.
+**Fix.** `LostImports` looks for the spare, or in a table without spares for either, in any store. A table is exempt if neither its folder nor Delta's holds more than a log.
 
-**Test.** Only that script, which CI does not run.
+**Test.** `SpareCopiesTest.aRestoreNeedsTheImportedFilesThatItBringsBack`, and that script.

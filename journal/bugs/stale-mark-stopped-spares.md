@@ -1,6 +1,6 @@
 # A stale mark stopped the making of spares
 
-Open.
+Fixed.
 
 **Found by** an independent model tester (`verification/finds/operator/63`).
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** One mark, which was created and deleted, said that the spares were complete.
 
-**Left to try.** Tie the mark to a version.
+**Fix.** [One rule for spares](../one-rule-for-spares.md): the log says it, and no import takes the mark's word.
 
-**Test.** Only that script, which CI does not run.
+**Test.** `SpareCopiesTest.anEarlierReleasesMarkDoesNotStopTheCopying`, and that script.

@@ -1,6 +1,6 @@
 # Vacuum took a spare that an import needed
 
-Open.
+Fixed.
 
 **Found by** an independent model tester (`verification/finds/operator/60`).
 
@@ -8,6 +8,6 @@ Open.
 
 **Cause.** The commit's check of a vacuumed path was content with the original.
 
-**Left to try.** Have such an add need its spare.
+**Fix.** [One rule for spares](../one-rule-for-spares.md): the add needs its spare, and the import starts again.
 
-**Test.** Only that script, which CI does not run.
+**Test.** `SpareCopiesTest.andIfASpareGoesBeforeItsCommit`, `LogReplayTest.vacuumListsALinkThatIsAllThatIsLeftOfItsFile`, and that script.

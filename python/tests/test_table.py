@@ -379,6 +379,20 @@ class TableTest(rig.Cluster):
         self.http("POST", "changed/commits?schemaVersion=2", {"add": {"path": file.name, "size": file.stat().st_size}})
         self.assertRaisesRegex(ledgerline.BadRequestError, "hold as 'b'", table.scan().to_table)
 
+    def test_an_imported_file_that_goes_after_the_plan_is_read_from_its_spare(self) -> None:
+        root = self.enterContext(tempfile.TemporaryDirectory())
+        self.http("PUT", "spared", {"schema": [{"name": "id", "type": "long"}], "root": root})
+        table = self.client.table("spared")
+        self.register(table, pa.table({"id": [7]}), {"path": "a.parquet", "root": root})
+        scan = table.scan()
+        self.assertEqual([file.root for file in scan.files], [root])
+
+        spares = self.location(table) / f"_ledgerline/imported{root}"
+        spares.mkdir(parents=True)
+        shutil.move(Path(root, "a.parquet"), spares)
+
+        self.assertEqual(scan.to_table().to_pylist(), [{"id": 7}])
+
     def test_imported_files_and_added_columns_go_by_physical_names(self) -> None:
         def mapped(name: str, kind: object, physical: str, number: int) -> dict[str, Any]:
             metadata = {"delta.columnMapping.physicalName": physical, "delta.columnMapping.id": number}

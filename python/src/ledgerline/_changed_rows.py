@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from . import _data_file, _log
 from ._routes import TableRoutes
 from ._schema import Column, arrow_schema, columns_of
+from ._spares import original_root
 from .errors import BadRequestError
 from .records import Change, Commit, DataFile
 
@@ -54,12 +55,12 @@ class ChangedRows:
         added = []
         for file in change.adds:
             old = ended.get(file.path)
-            if old and replace(old, deletion_vector=None) != replace(file, deletion_vector=None):
+            if old and _file_of(old) != _file_of(file):
                 raise BadRequestError(
                     f"Version {commit.version} gave {file.path} another size, partition or root, so its old rows are"
                     " not known. Read the whole table at that version, and follow it from there."
                 )
-            if old == file:
+            if old and old.deletion_vector == file.deletion_vector:
                 del ended[file.path]
             else:
                 added.append(file)
@@ -103,6 +104,11 @@ def _present_path(name: str, then: list[Column], now: list[Column]) -> list[str]
         path.append(present.name)
         then, now = stored[present.physical_name].children, present.children if present.kind == "struct" else []
     return path
+
+
+def _file_of(entry: DataFile) -> DataFile:
+    """The same for two entries of one file, also if Delta has deleted it between their plans."""
+    return replace(entry, deletion_vector=None, root=original_root(entry.root))
 
 
 def _ends_any(commit: Commit) -> bool:

@@ -1,6 +1,7 @@
 """Reads one data file as rows of its table."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,10 +13,11 @@ from ._crc32c import crc32c
 from ._folder import open_folder, store_errors
 from ._identity import require_identity
 from ._schema import Column, arrow_schema
+from ._spares import folders_of
 from ._statistics import leaves_of
 from ._values import micros_of, value_of
 from ._vectors import deleted_mask
-from .errors import BadRequestError, CorruptError, SchemaError
+from .errors import BadRequestError, CorruptError, LedgerlineError, SchemaError
 from .records import DataFile
 
 _REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/input-files.md says."
@@ -29,9 +31,8 @@ def read(
     not_in: DataFile | None = None,
 ) -> pa.Table:
     """Leaves out the rows that `not_in`, another entry of the same file, has too."""
-    folder = file.root or location
-    name = f"{folder}/{file.path}"
-    content = _fetch(file, folder, name)
+    name = f"{file.root or location}/{file.path}"
+    content = _fetch(file, location, name)
     partitions = {each.lower() for each in partition_by}
     held = [column for column in columns if column.name.lower() not in partitions]
     try:
@@ -57,10 +58,21 @@ def read(
     return rows.filter(pc.invert(deleted_mask(file.deletion_vector, rows.num_rows))) if file.deletion_vector else rows
 
 
-def _fetch(file: DataFile, folder: str, name: str) -> pa.Buffer:
+def _content_of(file: DataFile, location: str) -> pa.Buffer:
+    planned, *spares = folders_of(file.root, location)
+    try:
+        return open_folder(planned).read(file.path)
+    except (OSError, LedgerlineError):
+        for folder in spares:
+            with suppress(OSError, LedgerlineError):
+                return open_folder(folder).read(file.path)
+        raise
+
+
+def _fetch(file: DataFile, location: str, name: str) -> pa.Buffer:
     with store_errors(name):
         try:
-            content = open_folder(folder).read(file.path)
+            content = _content_of(file, location)
         except FileNotFoundError:
             raise CorruptError(f"{name} is missing. If this version is old, vacuum may have it. {REMEDY}") from None
     if content.size != file.size:

@@ -11,6 +11,8 @@ def test(r: Rig) -> tuple[bool, str]:
         if not CONTROL:
             delta.run(UPKEEP)
     if command.returncode != 0:
+        # A held request that has timed out says nothing about the race.
+        assert "VACUUM" in command.log.read_text(), "the import failed for another reason than Delta's upkeep"
         r.must(*delta.command)
     delta.run(UPKEEP)
     r.start()

@@ -1,5 +1,6 @@
 package dev.ledgerline.api;
 
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,12 @@ public final class SpareRoot {
     /** Relative to the table's folder, for a root that {@linkplain #isLocation is a location}. */
     public static String folderFor(String root) {
         return FOLDER + (root.startsWith(S3) ? "-s3/" + root.substring(S3.length()) : root);
+    }
+
+    /** Where the table in {@code location} would keep the spare of a file that a plan gave with this {@code root}. */
+    public static String of(String root, String location) {
+        String original = Objects.requireNonNull(original(root));
+        return isLocation(original) ? location + "/" + folderFor(original) : root;
     }
 
     /** The read-only root for which a file's {@code root} stands. */

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
             "Adopt the newest version of a Delta Lake table. Its data files stay where they are, and nothing in its"
                     + " folder is changed. The table keeps a hard link to each, or else a copy, since Delta's VACUUM may delete them.",
             "Run it again to pick up newer Delta commits. Once the table has commits of its own, it only follows"
-                    + " Delta's OPTIMIZE, whose earlier files Delta's VACUUM deletes."
+                    + " Delta's OPTIMIZE, and only if it has no such links or copies."
         })
 public final class ImportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TABLE", description = "The table to create, or to bring up to date.")
@@ -50,7 +50,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--no-copies",
             description = "Do not copy the files that cannot be linked, as on S3. That saves time and room, but Delta's"
-                    + " OPTIMIZE and VACUUM must then never run again.")
+                    + " OPTIMIZE and VACUUM must then never run again. A table that has them all keeps getting them.")
     private boolean noCopies;
 
     @Mixin

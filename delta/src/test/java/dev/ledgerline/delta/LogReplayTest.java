@@ -9,12 +9,12 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Syncs;
 import dev.ledgerline.core.run.DeletedRows;
@@ -25,10 +25,13 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.delta.log.LogFile;
+import dev.ledgerline.delta.log.LogListing;
 import dev.ledgerline.delta.parquet.ParquetOutput;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -431,7 +434,7 @@ class LogReplayTest {
                 1,
                 METADATA.replace("'long\\'", "'X\\'")
                         .replace("\\'X\\'", "{'type':'array','elementType':'long'}".replace("'", "\\'")));
-        workspace.importFrom(source);
+        workspace.importFrom(Stores.open(source.toString()), false);
         String copy = "b." + UUID.nameUUIDFromBytes(new byte[0]) + ".parquet";
         String line = "{'add':{'path':'%s','size':1,%s'stats':{'numRecords':2,'nullCount':{'n':2}}}}\n";
         String lines = line.formatted(
@@ -605,20 +608,31 @@ class LogReplayTest {
     }
 
     @Test
-    void aTableWithColumnsOfItsOwnFollowsCompactionsUntilDeltasColumnsChange() throws IOException {
+    void compactionsAreFollowedUntilDeltasColumnsChange() throws IOException {
         commit(1, add("a", 1), add("b", 1));
         workspace.importFrom(source);
-        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE)
-                .alter(new TableChange(List.of(Field.of("own", DataType.Primitive.LONG)), null)));
+        commitToTable(add("own", 1));
         commit(2, METADATA);
         compact(3, remove("a", 0), remove("b", 0), add("ab", 2));
 
         workspace.importFrom(source);
 
-        assertThat(workspace.files()).containsOnlyKeys("ab");
+        assertThat(workspace.files()).containsOnlyKeys("ab", "own");
         commit(4, METADATA.replace("long", "string"));
         compact(5, remove("ab", 0), add("other", 2));
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("columns have changed");
+    }
+
+    @Test
+    void aCompactionIsNotFollowedIfItCouldEmptyAColumnOfTheTables() throws IOException {
+        commit(1, add("a", 1), add("b", 1));
+        workspace.importFrom(source);
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE)
+                .alter(new TableChange(List.of(Field.of("own", DataType.Primitive.LONG)), null)));
+        compact(2, remove("a", 0), remove("b", 0), add("ab", 2));
+
+        assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("lack the table's column 'own'");
+        assertThat(workspace.files()).containsOnlyKeys("a", "b");
     }
 
     @ParameterizedTest
@@ -683,21 +697,47 @@ class LogReplayTest {
     }
 
     @Test
-    @KnownBug(value = "delta-vacuum-after-import", failsWith = "a file of an earlier plan")
     void aPlanOutlastsDeltasVacuum() throws IOException {
         Path file = importFile(1, "a");
-        Path planned = planned("a");
+        String root = workspace.files().get("a").path("root").asText();
+        String folder = SpareFolder.toRead(root, workspace.describe().location(), "a", 1, Stores::open);
 
         Files.delete(file);
 
-        assertThat(planned).as("a file of an earlier plan").exists();
+        assertThat(Path.of(folder, "a")).hasContent("1");
+    }
+
+    @Test
+    void soDoesAnExport() throws IOException {
+        MessageType schema = MessageTypeParser.parseMessageType("message m { optional int64 n; }");
+        long size = ParquetOutput.write(
+                Stores.open(source.toString()),
+                "a",
+                schema,
+                Map.of(),
+                1 << 20,
+                rows -> rows.accept(new SimpleGroup(schema).append("n", 1L)));
+        commit(1, add("a", size).replaceFirst(",'stats.*", "}}"));
+        workspace.importFrom(source);
+
+        Store export = Stores.open(workspace.export().toString());
+
+        Files.delete(source.resolve("a"));
+        List<Path> named = new ArrayList<>();
+        for (LogFile part : LogFile.ofCheckpoint(export, new LogListing(export).checkpoint())) {
+            part.read(
+                    LogFile.Detail.FILES,
+                    (kind, action) ->
+                            named.add(Path.of(URI.create(action.path("path").asText()))));
+        }
+        assertThat(named).singleElement().satisfies(file -> assertThat(file).hasSize(size));
     }
 
     @Test
     void anotherImportLinksTheFilesThatAnEarlierReleaseImported() throws IOException {
-        Path file = importFile(1, "a");
-        Files.delete(spare("a"));
-        Files.delete(workspace.tableFolder().resolve("_ledgerline/imports-linked"));
+        commit(1, add("a", 1));
+        workspace.importFrom(source);
+        Path file = Files.writeString(source.resolve("a"), "1");
 
         assertThat(workspace.importFrom(source).outlastsVacuum()).isTrue();
         Files.delete(file);
@@ -707,9 +747,9 @@ class LogReplayTest {
 
     @Test
     void alsoIfItIsRefusedForDeltasLog() throws IOException {
-        Path file = importFile(1, "a");
-        Files.delete(spare("a"));
-        Files.delete(workspace.tableFolder().resolve("_ledgerline/imports-linked"));
+        commit(1, add("a", 1));
+        workspace.importFrom(source);
+        Path file = Files.writeString(source.resolve("a"), "1");
         commit(2, METADATA.replace("long", "void"));
 
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("void");
@@ -748,19 +788,28 @@ class LogReplayTest {
     }
 
     @Test
-    void aCompactedFileIsLinkedOnlyIfTheTableFollows() throws IOException {
+    void aTableThatKeepsSparesNeedsNoneOfDeltasCompactedFiles() throws IOException {
         importFile(1, "a");
-        importFile(2, "gone");
-        commitToTable(remove("gone", 0));
-        Path followed = Files.writeString(source.resolve("b"), "1");
-        compact(3, remove("a", 0), add("b", 1));
+        commitToTable(add("own", 1));
+        Path compacted = Files.writeString(source.resolve("b"), "1");
+        compact(2, remove("a", 0), add("b", 1));
+
+        assertThat(workspace.importFrom(source).version()).isEqualTo(2);
+
+        assertThat(workspace.files()).containsOnlyKeys("a", "own");
+        assertThat(Files.getAttribute(compacted, "unix:nlink")).isEqualTo(1);
+    }
+
+    @Test
+    void aCompactedFileIsNotLinkedIfTheTableDoesNotFollow() throws IOException {
+        commit(1, add("a", 1), add("gone", 1));
         workspace.importFrom(source);
+        commitToTable(remove("gone", 0));
         Path refused = Files.writeString(source.resolve("c"), "1");
-        compact(4, remove("gone", 0), add("c", 1));
+        compact(2, remove("gone", 0), add("c", 1));
 
         assertThatThrownBy(() -> workspace.importFrom(source)).hasMessageContaining("would bring rows back");
 
-        assertThat(Files.getAttribute(followed, "unix:nlink")).isEqualTo(2);
         assertThat(Files.getAttribute(refused, "unix:nlink")).isEqualTo(1);
     }
 
@@ -785,7 +834,8 @@ class LogReplayTest {
         assertThat(spare("a")).doesNotExist();
         assertThatThrownBy(() -> commitToTable("{'add':" + entries.get("a") + "}"))
                 .hasMessageContaining("vacuum has deleted");
-        commitToTable("{'add':" + entries.get("b") + "}");
+        assertThatThrownBy(() -> commitToTable("{'add':" + entries.get("b") + "}"))
+                .hasMessageContaining("'b'");
     }
 
     private List<String> vacuum(boolean dryRun) {

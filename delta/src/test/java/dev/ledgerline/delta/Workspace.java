@@ -7,6 +7,11 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.StatsColumns;
+import dev.ledgerline.core.backup.Backup;
+import dev.ledgerline.core.backup.ContentCheck;
+import dev.ledgerline.core.backup.Copier;
+import dev.ledgerline.core.backup.CopyReport;
+import dev.ledgerline.core.backup.Meter;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.run.MaskedRun;
@@ -67,7 +72,21 @@ final class Workspace implements AutoCloseable {
     }
 
     DeltaImport.Result importFrom(Store delta, boolean mayCopy) {
-        return DeltaImport.run(delta, null, mayCopy, store, TABLE, test.resources(), count -> {});
+        return importFrom(delta, mayCopy, count -> {});
+    }
+
+    DeltaImport.Result importFrom(Store delta, boolean mayCopy, LongConsumer progress) {
+        return DeltaImport.run(delta, null, mayCopy, store, TABLE, test.resources(), progress);
+    }
+
+    CopyReport backUp(ContentCheck check) {
+        return withLedger(ledger -> {
+            Copier copier = new Copier(Stores::open, test.resources(), check, Meter.NONE);
+            Backup backup = new Backup(
+                    Stores.open(folder.resolve("backups").toString()), copier, new Backup.Options(false, false));
+            return backup.run(ledger.table(TABLE).pins().pin("0123456789abcdef"), () -> {})
+                    .copy();
+        });
     }
 
     StatisticsRepair.Result mendStatistics(Path delta) {

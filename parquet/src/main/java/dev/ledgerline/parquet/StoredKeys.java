@@ -2,7 +2,7 @@ package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.cache.ImportedFiles;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.fill.KeyReader;
@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StoredKeys implements KeyReader {
     private final TableDefinition table;
     private final String location;
-    private final ImportedFiles imported;
     private final Resources resources;
     private final Map<String, Store> folders = new ConcurrentHashMap<>();
 
@@ -23,16 +22,14 @@ public final class StoredKeys implements KeyReader {
     public StoredKeys(TableDefinition table, String location, Resources resources) {
         this.table = table;
         this.location = location;
-        this.imported = ImportedFiles.of(table, location);
         this.resources = resources;
     }
 
     /** Uses no cache, since a data file's name may be used again. */
     @Override
     public OpenFile open(FileRef file) {
-        Store folder = folders.computeIfAbsent(
-                file.isExternal() ? imported.rootOf(file.path()) : location,
-                place -> Stores.scheduled(Stores.open(place), resources));
+        Store folder = storeAt(SpareFolder.toRead(
+                file.isExternal() ? table.root() : null, location, file.path(), file.size(), this::storeAt));
         String name = folder.location() + "/" + file.path();
         FileBytes.Ranges ranges = (position, into, at, length) -> {
             try {
@@ -45,5 +42,9 @@ public final class StoredKeys implements KeyReader {
             }
         };
         return new FileKeys(new FileBytes(name, file.size(), ranges), table);
+    }
+
+    private Store storeAt(String folder) {
+        return folders.computeIfAbsent(folder, place -> Stores.scheduled(Stores.open(place), resources));
     }
 }

@@ -2,10 +2,13 @@ package dev.ledgerline.spark;
 
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.cache.SpareFolder;
+import dev.ledgerline.core.store.Store;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,12 @@ record FilePart(
                 file.crc32c(),
                 start,
                 length);
+    }
+
+    /** The same where Delta's vacuum cannot take it, if it is an imported file with a spare. */
+    FilePart lasting(String tableFolder, Function<String, Store> stores) {
+        String folder = root == null ? null : SpareFolder.toRead(root, tableFolder, path, size, stores);
+        return new FilePart(path, folder, size, modificationTime, partitionValues, vector, crc32c, start, length);
     }
 
     long bytes() {

@@ -53,7 +53,7 @@ final class FooterCheck {
             return true;
         }
         DataFile file = part.file();
-        Store folder = folders.computeIfAbsent(Objects.requireNonNullElse(file.root(), tableFolder), Stores::open);
+        Store folder = storeAt(Objects.requireNonNullElse(file.root(), tableFolder));
         FileChecksum.requireIfSmall(folder, file.path(), file.size(), file.crc32c());
         StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
         if (footer == null) {
@@ -72,6 +72,10 @@ final class FooterCheck {
             TimeCheck.requireExact(file.location(tableFolder), part, footer.origin(), stored, hadoop);
         }
         return hasTestedTypes && footer.origin().hasReliableStatistics();
+    }
+
+    Store storeAt(String folder) {
+        return folders.computeIfAbsent(folder, Stores::open);
     }
 
     private static boolean hasDoubtfulTimes(StoredFooter footer, List<Field> columns) {

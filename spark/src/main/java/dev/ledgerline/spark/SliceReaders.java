@@ -108,7 +108,8 @@ record SliceReaders(
                 input.parts()
                         .filter(part -> partitions.holdsIn(part.partitionValues()))
                         .iterator(),
-                part -> {
+                planned -> {
+                    FilePart part = planned.lasting(folder, footers::storeAt);
                     if (unknown != null) {
                         unknown.requireNoneIn(part.file().location(folder));
                     }

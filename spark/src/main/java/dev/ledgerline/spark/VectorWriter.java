@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.core.store.Store;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -79,7 +79,7 @@ record VectorWriter(TaskWriters writers, WholeRows readers) implements Serializa
             return null;
         }
         Store folder = Stores.open(
-                Objects.requireNonNullElse(file.root(), writers.table().location()));
+                SpareFolder.toRead(file.root(), writers.table().location(), file.path(), file.size(), Stores::open));
         StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
         return footer != null && footer.records() == stated ? vector : null;
     }

@@ -1,5 +1,7 @@
 package dev.ledgerline.trino;
 
+import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
 import io.airlift.concurrent.MoreFutures;
@@ -7,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,10 +42,13 @@ final class ReadAhead implements AutoCloseable {
     }
 
     private OpenFile open(FilePiece piece) {
-        String folder = Objects.requireNonNullElse(piece.file().root(), tableFolder);
-        return Failures.reading(
-                piece.file().location(tableFolder),
-                () -> new OpenFile(folders.computeIfAbsent(folder, Stores::open), piece));
+        DataFile file = piece.file();
+        String folder = SpareFolder.toRead(file.root(), tableFolder, file.path(), file.size(), this::storeAt);
+        return Failures.reading(file.location(tableFolder), () -> new OpenFile(storeAt(folder), piece));
+    }
+
+    private Store storeAt(String folder) {
+        return folders.computeIfAbsent(folder, Stores::open);
     }
 
     boolean hasNext() {

@@ -432,12 +432,21 @@ public final class Backup {
 
         private @Nullable Copy unlessUnsound(FileWalk.File file, Supplier<Copy> copy) {
             try {
-                return copy.get();
+                return file.imported() ? despiteDeltasVacuum(copy) : copy.get();
             } catch (StoredFile.Unsound problem) {
                 tally.unsound(problem);
                 Copy own = file.ownCopy();
                 // A lost copy must no longer pass for this entry's.
                 return own == null ? null : own.inRun(~file.run());
+            }
+        }
+
+        /** If the original has gone in the middle, a second try reads the spare. */
+        private static Copy despiteDeltasVacuum(Supplier<Copy> copy) {
+            try {
+                return copy.get();
+            } catch (StoredFile.Unsound perhapsDeleted) {
+                return copy.get();
             }
         }
 

@@ -3,7 +3,7 @@ package dev.ledgerline.core.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.cache.ImportedFiles;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.KeyBatch;
@@ -20,8 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -33,31 +35,37 @@ final class DataFolders {
 
     private final Store own;
     private final @Nullable Store root;
-    private final ImportedFiles imported;
+    private final @Nullable String rootLocation;
     private final Copier copier;
+    private final Map<String, Store> importedFolders = new ConcurrentHashMap<>();
 
     DataFolders(Store own, TableDefinition definition, Copier copier) {
         this.own = own;
         this.copier = copier;
-        this.imported = ImportedFiles.of(definition, own.location());
+        this.rootLocation = definition.root();
         this.root = definition.root() == null ? null : copier.open(definition.root());
     }
 
+    /** For an imported file, the spare once Delta has deleted the original. That may happen while it is read. */
     StoredFile fileOf(FileWalk.File file) {
-        if (file.imported() && imported.isSpared(file.path())) {
-            return new StoredFile(
-                    copier.open(imported.spareRoot()),
-                    file.path(),
-                    file.size(),
-                    file.modificationTime(),
-                    file.crc32c());
-        }
-        return new StoredFile(
-                file.imported() && root != null ? root : own,
-                file.path(),
-                file.size(),
-                file.modificationTime(),
-                file.crc32c());
+        StoredFile original = fileIn(file.imported() && root != null ? root : own, file);
+        return !file.imported() || original.isThere() ? original : lastingFileOf(file);
+    }
+
+    /** For an imported file, the spare if there is one. */
+    StoredFile lastingFileOf(FileWalk.File file) {
+        Store folder = file.imported() && rootLocation != null
+                ? imported(SpareFolder.toRead(rootLocation, own.location(), file.path(), file.size(), this::imported))
+                : own;
+        return fileIn(folder, file);
+    }
+
+    private static StoredFile fileIn(Store folder, FileWalk.File file) {
+        return new StoredFile(folder, file.path(), file.size(), file.modificationTime(), file.crc32c());
+    }
+
+    private Store imported(String location) {
+        return importedFolders.computeIfAbsent(location, copier::open);
     }
 
     /**

@@ -1,8 +1,13 @@
 package dev.ledgerline.core.backup;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Spill;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Names;
@@ -15,6 +20,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads all that a folder's earlier backups need, and copies again what is damaged and still in the table's folder. What a
@@ -28,6 +36,8 @@ record EarlierBackups(
         Copier copier,
         Tally tally,
         BiConsumer<TableImage, List<RunRef>> mendRuns) {
+    private static final Logger LOG = LoggerFactory.getLogger(EarlierBackups.class);
+
     /** Returns a sentence for each backup that stays damaged, unless another holds as much of the same version. */
     List<String> mend(Manifest checked) {
         List<String> problems = new ArrayList<>();
@@ -43,8 +53,13 @@ record EarlierBackups(
                 BackupSummary.Subject subject =
                         BackupSummary.of(number, manifest).subject();
                 isCovered = manifest.missingFiles() >= fewestMissing.getOrDefault(subject, Long.MAX_VALUE);
-                mend(manifest, whole);
-                whole = manifest;
+                String damaged = mendRuns(manifest, whole);
+                mendFiles(manifest, whole);
+                if (damaged == null) {
+                    whole = manifest;
+                } else {
+                    LOG.warn("{} is damaged, but not where a recovery of backup {} reads it.", damaged, number);
+                }
                 fewestMissing.merge(subject, manifest.missingFiles(), Math::min);
             } catch (CorruptException | StoredFile.Unsound damage) {
                 if (!isCovered) {
@@ -64,12 +79,31 @@ record EarlierBackups(
                 + BackupFolder.manifestName(number) + ".";
     }
 
-    private void mend(Manifest manifest, Manifest whole) {
+    /** Returns the name of an object that stays damaged although the entries can be recovered, or null. */
+    private @Nullable String mendRuns(Manifest manifest, Manifest whole) {
         Storage storage = folder.storage();
-        mendRuns.accept(manifest.image(), whole.image().storedRuns());
-        manifest.index().stream()
-                .filter(run -> !whole.index().contains(run))
-                .forEach(run -> storage.readBack(run, Cores.Priority.BULK));
+        TableImage image = manifest.image();
+        try {
+            mendRuns.accept(image, whole.image().storedRuns());
+            manifest.index().stream()
+                    .filter(run -> !whole.index().contains(run))
+                    .forEach(run -> storage.readBack(run, Cores.Priority.BULK));
+            return null;
+        } catch (CorruptException damage) {
+            image.windows().forEach(window -> readAsRecoveryDoes(storage.open(new Snapshot(window))));
+            image.keys().forEach(keys -> readAsRecoveryDoes(storage.openWhole(List.of(keys.ref()))));
+            return damage.objectName();
+        }
+    }
+
+    private void readAsRecoveryDoes(List<MaskedRun> runs) {
+        try (Spill spill = copier.resources().disk().newSpill()) {
+            RunMerger.mergeAsOwnFiles(runs, new Runs(spill, copier.resources()), 0);
+        }
+    }
+
+    private void mendFiles(Manifest manifest, Manifest whole) {
+        Storage storage = folder.storage();
         if (!manifest.hasDataFiles()) {
             return;
         }
@@ -93,7 +127,7 @@ record EarlierBackups(
         } catch (StoredFile.Unsound damage) {
             if (copies.sparesOf(copy, file).stream().noneMatch(spare -> spare.has(copy.checksum()))) {
                 // No pin keeps this file, so its path may be another's at any moment.
-                StoredFile original = data.fileOf(file);
+                StoredFile original = data.lastingFileOf(file);
                 if (!original.has(copy.checksum())
                         || copies.store(original, file, copier.check(), tally::copied)
                                         .checksum()

@@ -97,7 +97,7 @@ record FolderSource(String location, StoredLog log, TableImage image, DataFolder
 
     @Override
     public Original originalOf(FileWalk.File file) {
-        return new Original(data.fileOf(file), null, List::of);
+        return new Original(data.lastingFileOf(file), null, List::of);
     }
 
     @Override

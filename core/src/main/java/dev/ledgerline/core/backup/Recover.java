@@ -8,7 +8,6 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Receipt;
-import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
@@ -251,8 +250,7 @@ public final class Recover {
         long files = image.files().liveFiles();
         LongConsumer done = copier.meter().begin("Writing the entries", files, "files");
         List<LiveRun> runs = new ArrayList<>();
-        for (List<LiveRun> window : CompactionPolicy.windows(
-                image.files().runs(), LiveRun::liveWeight, CompactionPolicy.largestRunWeight(image.files()))) {
+        for (List<LiveRun> window : image.windows()) {
             RunRef run = adopt(from.open(new Snapshot(window)), target);
             if (run != null) {
                 runs.add(LiveRun.whole(run));

@@ -8,8 +8,10 @@ import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.VersionRange;
+import dev.ledgerline.core.replay.CompactionPolicy;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.snapshot.DeadRows;
+import dev.ledgerline.core.snapshot.LiveRun;
 import dev.ledgerline.core.snapshot.Snapshot;
 import dev.ledgerline.core.state.TableState;
 import java.util.List;
@@ -58,6 +60,11 @@ record TableImage(
         return sameColumns != null
                 ? sameColumns
                 : List.of(new VersionRange(definition.revision() == 0 ? 0 : version, version));
+    }
+
+    /** The groups of runs of which a recovery makes one run each. */
+    List<List<LiveRun>> windows() {
+        return CompactionPolicy.windows(files.runs(), LiveRun::liveWeight, CompactionPolicy.largestRunWeight(files));
     }
 
     /** The runs that it names and does not carry. */

@@ -17,28 +17,30 @@ import org.jspecify.annotations.Nullable;
 public final class ImportedFiles {
     private final @Nullable String root;
     private final @Nullable String location;
+    private final boolean keepsSpares;
     private volatile @Nullable FolderLook spares;
     private @Nullable FolderLook originals;
-    private @Nullable FolderLook lacking;
+    private @Nullable FolderLook unspared;
     private @Nullable Boolean prefersSpares;
 
-    private ImportedFiles(@Nullable String root, @Nullable String location) {
+    private ImportedFiles(@Nullable String root, @Nullable String location, boolean keepsSpares) {
+        this.keepsSpares = keepsSpares;
         this.root = root;
         this.location = location;
         this.spares = location == null ? FolderLook.EMPTY : null;
     }
 
-    /** For the table whose folder is {@code location}. */
-    public static ImportedFiles of(TableDefinition table, String location) {
+    /** For the table whose folder is {@code location}, and whose newest state says whether it keeps spares. */
+    public static ImportedFiles of(TableDefinition table, String location, boolean keepsSpares) {
         String root = table.root();
         return root != null && SpareRoot.isLocation(root) && SpareRoot.isLocation(location)
-                ? new ImportedFiles(root, location)
+                ? new ImportedFiles(root, location, keepsSpares)
                 : asCommitted(table);
     }
 
     /** For entries by which nobody opens a file. */
     public static ImportedFiles asCommitted(TableDefinition table) {
-        return new ImportedFiles(table.root(), null);
+        return new ImportedFiles(table.root(), null, false);
     }
 
     /** Whether its spare is to be read. */
@@ -49,7 +51,7 @@ public final class ImportedFiles {
         Presence original = originals().of(path);
         return original != Presence.THERE
                 && spares().of(path) != Presence.ABSENT
-                && (original == Presence.ABSENT || (prefersSpares() && lacking().of(path) == Presence.ABSENT));
+                && (original == Presence.ABSENT || (prefersSpares() && hasSpare(path)));
     }
 
     /** The same for a path in UTF-8. */
@@ -68,6 +70,17 @@ public final class ImportedFiles {
 
     public String rootOf(String path) {
         return isSpared(path) ? spareRoot() : root();
+    }
+
+    /** For a reference that must outlast Delta's vacuum: the spares' folder, if the file is sure to be there. */
+    public String lastingRootOf(String path) {
+        return hasSpare(path) ? spareRoot() : rootOf(path);
+    }
+
+    private boolean hasSpare(String path) {
+        Presence spare = spares().of(path);
+        return spare == Presence.THERE
+                || (spare == Presence.UNKNOWN && unspared().of(path) == Presence.ABSENT);
     }
 
     private String root() {
@@ -97,20 +110,26 @@ public final class ImportedFiles {
         return originals;
     }
 
-    private synchronized FolderLook lacking() {
-        if (lacking == null) {
-            lacking = FolderLook.at(new SpareNotes(Stores.open(Objects.requireNonNull(location))).lacking());
+    /** The files that lack a spare. */
+    private synchronized FolderLook unspared() {
+        if (unspared == null) {
+            SpareFolder folder = new SpareFolder(tableFolder(), root());
+            unspared = keepsSpares
+                    ? FolderLook.EMPTY
+                    : folder.wasFilledEarlier() ? folder.earlierExceptions() : FolderLook.BLIND;
         }
-        return lacking;
+        return unspared;
     }
 
     private synchronized boolean prefersSpares() {
         if (prefersSpares == null) {
-            Store folder = Stores.open(Objects.requireNonNull(location));
-            SpareNotes notes = new SpareNotes(folder);
-            prefersSpares = (originals() == FolderLook.BLIND || !notes.isStillIntact(Stores.open(root())))
-                    && notes.areSparesComplete();
+            prefersSpares = originals() == FolderLook.BLIND
+                    || !new IntactNotes(tableFolder()).isStillIntact(Stores.open(root()));
         }
         return prefersSpares;
+    }
+
+    private Store tableFolder() {
+        return Stores.open(Objects.requireNonNull(location));
     }
 }

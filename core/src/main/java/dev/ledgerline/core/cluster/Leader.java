@@ -11,6 +11,7 @@ import dev.ledgerline.core.cleanup.Pins;
 import dev.ledgerline.core.commit.Claims;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Committer;
+import dev.ledgerline.core.commit.SpareKeeping;
 import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.fill.KeyFiller;
 import dev.ledgerline.core.indexing.IndexUpkeep;
@@ -81,6 +82,14 @@ public final class Leader {
 
     void cancelRenames() {
         table.sequencer().submit(draft -> List.of(new Entry.RenamesCancelled()));
+    }
+
+    void keepSpares(String tableId, @Nullable Long sparedVersion) {
+        if (sparedVersion == null) {
+            SpareKeeping.endIfEmpty(table, tableId);
+        } else {
+            SpareKeeping.begin(table, tableId, sparedVersion);
+        }
     }
 
     private void requireSealable(TableState draft, Request.Seal seal) {

@@ -105,6 +105,15 @@ public sealed interface Request {
         }
     }
 
+    /** All imported files of {@code sparedVersion} have spares. Null ends the keeping in an empty table. */
+    record KeepSpares(String tableId, @Nullable Long sparedVersion) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.keepSpares(tableId, sparedVersion);
+            return Answer.of(NOTHING);
+        }
+    }
+
     record Commit(CommitRequest commit, @Nullable Findings findings) implements Request {
         public Commit(CommitRequest commit) {
             this(commit, null);

@@ -114,7 +114,7 @@ public final class Committer {
         private final WriteOutcome outcome;
         private final Resolution resolution;
         private final VacuumCheck vacuumed;
-        private final UnsparedAdds unspared;
+        private final SpareCheck spares;
         private final Replacements replacements;
         private final Revivals revivals;
         private final EmptyFiles emptyFiles;
@@ -140,7 +140,7 @@ public final class Committer {
             this.outcome = new WriteOutcome(table, request);
             this.resolution = new Resolution(table.storage(), change);
             this.vacuumed = new VacuumCheck(table, change.adds(), resolution.adds(), options.storedAfter());
-            this.unspared = new UnsparedAdds(table, request);
+            this.spares = new SpareCheck(table, change.adds());
             this.replacements = new Replacements(table.storage(), request, resolution);
             this.revivals = new Revivals(table.storage(), change.adds(), resolution.adds());
             this.emptyFiles = new EmptyFiles(table.storage(), change, resolution.removes());
@@ -192,7 +192,7 @@ public final class Committer {
                     ? table.storage().resources().cores().inTurn(this::lookUp)
                     : lookUp();
             vacuumed.objectionIn(state);
-            unspared.note(state);
+            spares.objectionIn(state);
             expiry.prepare(recent);
             resolution.adds().search(removalsToAvoid(state));
             revivals.countIn(state);
@@ -281,7 +281,7 @@ public final class Committer {
             boolean quick = !checkpointer.isBehind(draft, inlineBytes)
                     && resolution.probesLeft(draft.files()) + revivals.probesLeft(draft)
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
-                    && (vacuumed.isPreparedFor(draft) || isStale(draft))
+                    && ((vacuumed.isPreparedFor(draft) && spares.isPreparedFor(draft)) || isStale(draft))
                     && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null
                             || (readCheck.versionsBehind(draft) <= QUICK_VERSIONS && !readCheck.hasLongJoinLeft(draft)))
@@ -429,6 +429,7 @@ public final class Committer {
                 throw LedgerlineException.tooLarge("A table remembers the epochs of at most " + MAX_APPS + " apps.");
             }
             String objection = vacuumed.objectionIn(draft);
+            objection = objection != null ? objection : spares.objectionIn(draft);
             if (objection != null) {
                 throw conflict(objection, draft);
             }

@@ -39,6 +39,7 @@ final class Restore implements Proposal {
     private final long restored;
     private final WriteOutcome outcome;
     private final LostFiles lostFiles;
+    private final LostImports lostImports;
 
     private @Nullable Undo undo;
     /** Held back until the key has been looked for in the newest state, since this may be a repeat. */
@@ -58,6 +59,7 @@ final class Restore implements Proposal {
         this.restored = restored;
         this.outcome = new WriteOutcome(table, request);
         this.lostFiles = new LostFiles(table, restored);
+        this.lostImports = new LostImports(table);
     }
 
     /** Returns the answer that the request has, now or from before. */
@@ -122,6 +124,14 @@ final class Restore implements Proposal {
     }
 
     private @Nullable LedgerlineException lossAmong(Undo actions, TableState head) {
+        String imported = lostImports.anyIn(actions.adds(), head);
+        if (imported != null) {
+            return new LedgerlineException(
+                    ErrorCode.VERSION_EXPIRED,
+                    "Version " + restored + " cannot be restored: its imported file " + imported
+                            + " is gone, or lacks the"
+                            + " link or copy that this table keeps of each. Nothing was written. Restore another version.");
+        }
         String lost = lostFiles.anyIn(actions.adds(), head);
         return lost == null
                 ? null
@@ -141,7 +151,11 @@ final class Restore implements Proposal {
 
     @Override
     public boolean isPreparedFor(TableState draft) {
-        return isDecided(draft) || (undo != null && undo.version() == draft.version() && knowsKilledIn(draft));
+        return isDecided(draft)
+                || (undo != null
+                        && undo.version() == draft.version()
+                        && knowsKilledIn(draft)
+                        && lostImports.hasLookedBy(draft));
     }
 
     /** A compaction or a fill of keys may have moved the rows since. */
@@ -166,7 +180,7 @@ final class Restore implements Proposal {
             throw expired;
         }
         request.requireNext(draft);
-        if (undo == null || undo.version() != draft.version()) {
+        if (undo == null || undo.version() != draft.version() || !lostImports.hasLookedBy(draft)) {
             throw LedgerlineException.conflict(
                     "Other commits kept overtaking the restore. Nothing was written. Try again with a new key, or pause the writers.",
                     draft.version());

@@ -1,17 +1,9 @@
 package dev.ledgerline.core.commit;
 
 import dev.ledgerline.api.Position;
-import dev.ledgerline.api.SpareRoot;
-import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.cache.ImportedFiles;
-import dev.ledgerline.core.cache.SpareNotes;
-import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.ForgottenPaths;
-import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
@@ -19,25 +11,18 @@ import dev.ledgerline.core.snapshot.PathSet;
 import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.ListedDates;
-import dev.ledgerline.core.store.Names;
-import dev.ledgerline.core.store.Store;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Keeps a commit from adding a file that vacuum may delete, or has deleted. Not thread-safe. */
 final class VacuumCheck {
-    private static final int FILES_AT_ONCE = 1000;
-
     private final TableLog table;
     private final List<RunRef> addRuns;
     private final PathSet adds;
@@ -193,48 +178,9 @@ final class VacuumCheck {
             }
         }
         String absent = new FileSearch(storage, table.dataFiles()).anyAbsent(chosen);
-        return absent != null ? absent : firstUnreadable(chosen);
-    }
-
-    private @Nullable String firstUnreadable(List<MaskedRun> chosen) {
-        if (table.head().peek().definition().root() == null) {
-            return null;
-        }
-        for (MaskedRun run : chosen) {
-            KeyMerge entries = new KeyMerge(List.of(run), 0);
-            for (boolean more = entries.advance(); more; ) {
-                List<String> imported = new ArrayList<>();
-                for (; more && imported.size() < FILES_AT_ONCE; more = entries.advance()) {
-                    EntryCursor entry = entries.cursor();
-                    if ((entry.flags() & RowBatch.EXTERNAL) != 0 && Names.isValid(entry.path())) {
-                        imported.add(entry.path());
-                    }
-                }
-                String absent = unreadableAmong(imported).findFirst().orElse(null);
-                if (absent != null) {
-                    return absent;
-                }
-            }
-        }
-        return null;
-    }
-
-    /** Vacuum can have taken an imported file only from a table that keeps spares. */
-    private Stream<String> unreadableAmong(List<String> imported) {
-        Store folder = table.dataFiles();
-        if (imported.isEmpty() || !new SpareNotes(folder).areSparesComplete()) {
-            return Stream.empty();
-        }
-        TableDefinition definition = table.head().peek().definition();
-        ImportedFiles files = ImportedFiles.of(definition, folder.location());
-        return absentAmong(imported, folder.under(SpareRoot.folderFor(Objects.requireNonNull(definition.root()))))
-                .filter(path -> Stores.open(files.rootOf(path)).size(path) < 0);
-    }
-
-    private Stream<String> absentAmong(List<String> paths, Store folder) {
-        Set<String> absent = new LinkedHashSet<>(paths);
-        ListedDates.findAll(paths, folder, table.storage().resources().cores())
-                .forEach(file -> absent.remove(file.name()));
-        return absent.stream();
+        return absent != null
+                ? absent
+                : new SpareCheck(table, addRuns)
+                        .lackingAmong(chosen, table.head().peek());
     }
 }

@@ -8,6 +8,7 @@ import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
@@ -31,16 +32,17 @@ public final class HardLinks {
     }
 
     /**
-     * Replaces another file of that name, and does nothing if there is none to link.
+     * Replaces another file of that name.
      *
-     * @return false if the file system refuses, as it does across mounts and may for another user's file
+     * @return false if there is no such file, or the file system refuses, as it does across mounts and may for another user's file
      */
     public boolean link(String name) {
         Path original = from.resolve(Names.checked(name));
         Path link = to.root().resolve(name);
         try {
-            if (!Files.isRegularFile(original)
-                    || (Files.exists(link, NOFOLLOW_LINKS) && Files.isSameFile(original, link))) {
+            if (!Files.isRegularFile(original)) {
+                return false;
+            } else if (Files.exists(link, NOFOLLOW_LINKS) && isSame(original, link)) {
                 return true;
             }
             Path folder = Folders.parent(link);
@@ -58,6 +60,14 @@ public final class HardLinks {
             return true;
         } catch (IOException failure) {
             throw StoreException.failed("create", link.toString(), failure);
+        }
+    }
+
+    private static boolean isSame(Path original, Path link) throws IOException {
+        try {
+            return Files.isSameFile(original, link);
+        } catch (NoSuchFileException deletedMeanwhile) {
+            return false;
         }
     }
 

@@ -28,9 +28,12 @@ public record Features(
     /** For writers: a token has named paths, so vacuum must not take the log's word that they are data files. */
     private static final String TOKEN_PATHS = "token-paths";
 
+    /** For writers: every entry under the imported root has a spare, and a new one needs it. */
+    private static final String SPARES = "spares";
+
     /** Those that this release knows. */
     private static final Set<String> KNOWN =
-            Set.of(EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS);
+            Set.of(EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
@@ -95,6 +98,15 @@ public record Features(
     /** Whether a commit of the table came from somebody who may have no rights in the store. */
     public boolean hasPathsOfTokens() {
         return writers.contains(TOKEN_PATHS);
+    }
+
+    public boolean keepsSpares() {
+        return writers.contains(SPARES);
+    }
+
+    public Features keepingSpares(boolean keeps) {
+        Stream<String> others = writers.stream().filter(name -> !name.equals(SPARES));
+        return new Features(readers, (keeps ? Stream.concat(others, Stream.of(SPARES)) : others).toList());
     }
 
     public boolean isWritable() {

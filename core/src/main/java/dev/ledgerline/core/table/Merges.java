@@ -195,7 +195,7 @@ public final class Merges {
         return recovery.around(() -> table.ahead(head -> {
             MergePlan plan =
                     new MergeObjects(storage, requireTask(head, id, task).id()).plan();
-            View view = View.of(table.at(head, plan.readVersion()), storage);
+            View view = View.of(head, table.at(head, plan.readVersion()), storage);
             return KeySets.forOpenMerge(() -> work.apply(new MergeTask(
                     view,
                     plan.request().where(),

@@ -187,7 +187,7 @@ public final class Table {
 
     /** Runs {@code work} on a version, and again on the same files in other runs if it meets a damaged object. */
     public <T> T reading(At at, Function<View, T> work) {
-        return resolver.atVersion(at, (table, head, state) -> work.apply(View.of(state, table.storage())));
+        return resolver.atVersion(at, (table, head, state) -> work.apply(View.of(head, state, table.storage())));
     }
 
     /**
@@ -203,7 +203,7 @@ public final class Table {
                             on.table(),
                             head,
                             at,
-                            state -> work.apply(View.of(state, on.table().storage())))));
+                            state -> work.apply(View.of(head, state, on.table().storage())))));
         });
     }
 
@@ -282,6 +282,25 @@ public final class Table {
     /** Like {@link #commit}, for an import: removing a path that is not live just leaves a removal record. */
     public long adopt(Change change, CommitOptions options) {
         return resolver.serving(on -> on.commits().adopt(change, options));
+    }
+
+    /** Whether the log says that every imported file has a spare, and that a commit needs one. */
+    public boolean keepsSpares() {
+        return resolver.withHead((on, head) -> head.features().keepsSpares());
+    }
+
+    /** For an import that has given all files of {@code sparedVersion} their spares. It conflicts if a later one lacks its own. */
+    public void keepSpares(long sparedVersion) {
+        resolver.serving(on -> on.shared()
+                .router()
+                .send(new Request.KeepSpares(on.table().current().id(), sparedVersion)));
+    }
+
+    /** For an import that finds no data files. */
+    public void endSparesIfEmpty() {
+        resolver.serving(on -> on.shared()
+                .router()
+                .send(new Request.KeepSpares(on.table().current().id(), null)));
     }
 
     /** Like {@link #alter}, for an import. */
@@ -388,7 +407,7 @@ public final class Table {
                 .toList();
         return resolver.atVersion(
                 At.version(Math.max(0, version - 1)),
-                (table, head, state) -> work.apply(View.ofPaths(state, table.storage(), named)));
+                (table, head, state) -> work.apply(View.ofPaths(head, state, table.storage(), named)));
     }
 
     /** Up to {@code limit} retained versions before {@code beforeVersion}, newest first. */

@@ -22,23 +22,27 @@ public record View(
         List<MaskedRun> files,
         ImportedFiles imported,
         boolean mayHaveChecksums) {
-    static View of(TableState state, Storage storage) {
-        return of(state, storage, storage.open(state.files().forPlans()));
+    static View of(TableState head, TableState state, Storage storage) {
+        return of(head, state, storage, storage.open(state.files().forPlans()));
     }
 
     /** Only the files whose paths are in some runs of actions. */
-    static View ofPaths(TableState state, Storage storage, List<RunRef> actions) {
+    static View ofPaths(TableState head, TableState state, Storage storage, List<RunRef> actions) {
         return of(
+                head,
                 state,
                 storage,
                 state.files().openOnly(PathSet.of(storage, actions).liveRowsIn(state.files()), storage));
     }
 
-    private static View of(TableState state, Storage storage, List<MaskedRun> files) {
+    private static View of(TableState head, TableState state, Storage storage, List<MaskedRun> files) {
         TableDefinition table = state.definition();
         ImportedFiles imported = table.root() == null
                 ? ImportedFiles.asCommitted(table)
-                : ImportedFiles.of(table, Placement.folderOfLog(storage.store().location()));
+                : ImportedFiles.of(
+                        table,
+                        Placement.folderOfLog(storage.store().location()),
+                        head.features().keepsSpares());
         return new View(
                 state.id(),
                 state.version(),

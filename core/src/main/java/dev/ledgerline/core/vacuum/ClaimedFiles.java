@@ -63,7 +63,8 @@ final class ClaimedFiles {
         this.storage = table.storage();
         this.dataFiles = dataFiles;
         this.root = state.definition().root();
-        this.imported = ImportedFiles.of(state.definition(), dataFiles.location());
+        this.imported = ImportedFiles.of(
+                state.definition(), dataFiles.location(), state.features().keepsSpares());
         this.hasPathsOfTokens = state.features().hasPathsOfTokens();
         long removedMillis =
                 records.stream().mapToLong(DatedRun::newestMillis).max().orElse(state.timeMillis());

@@ -132,7 +132,7 @@ class PlanFormatTest {
         fixture.add(IntStream.range(0, 3).mapToObj(number -> """
                 {"add":{"path":"f%d","size":0,"root":"/imported","partitionValues":{"region":"a","day":"2026-12-02"}}}
                 """.formatted(number)));
-        ImportedFiles imported = ImportedFiles.of(fixture.table, folder.toString());
+        ImportedFiles imported = ImportedFiles.of(fixture.table, folder.toString(), false);
         PlanFormat format = isCompact
                 ? PlanFormat.compactArrow(fixture.table, 7, StatsColumns.NONE, imported)
                 : PlanFormat.arrow(fixture.table, 7, StatsColumns.NONE, imported);

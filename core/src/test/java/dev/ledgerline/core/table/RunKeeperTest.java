@@ -101,7 +101,10 @@ class RunKeeperTest {
 
             assertThat(TableFixture.plan(
                             follower,
-                            View.of(table.log().current(), table.log().storage()),
+                            View.of(
+                                    table.log().current(),
+                                    table.log().current(),
+                                    table.log().storage()),
                             Condition.ALL,
                             KeyRange.ALL))
                     .hasSize(FILES);

@@ -117,7 +117,7 @@ public final class DeltaExport {
     private ReaderCheck checkFiles() {
         Map<String, Store> roots = new ConcurrentHashMap<>();
         Function<String, Store> imported =
-                path -> roots.computeIfAbsent(view.imported().rootOf(path), Stores::open);
+                path -> roots.computeIfAbsent(view.imported().lastingRootOf(path), Stores::open);
         ReaderCheck check = new ReaderCheck(
                 view.definition(), Stores.open(tableFolder), imported, target.location(), resources.memory());
         view.files().forEach(run -> loose.put(run.run().ref().id(), new RoaringBitmap()));
@@ -198,7 +198,8 @@ public final class DeltaExport {
     }
 
     private String uriOf(String path, boolean external) {
-        return LogPaths.uriOf(target.location(), (external ? view.imported().rootOf(path) : tableFolder) + "/" + path);
+        return LogPaths.uriOf(
+                target.location(), (external ? view.imported().lastingRootOf(path) : tableFolder) + "/" + path);
     }
 
     private void publish(String name, List<Map<String, Object>> lines) {

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Finds out whether some Delta commits only move rows between files, as {@code OPTIMIZE} does. A table can follow those
- * even after commits of its own, and must, since Delta's vacuum deletes the earlier files. Not thread-safe.
+ * even after commits of its own, and must if it has no spares of the earlier files. Not thread-safe.
  */
 final class Compactions {
     private final List<LogFile> moves = new ArrayList<>();

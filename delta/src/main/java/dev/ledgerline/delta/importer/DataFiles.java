@@ -142,7 +142,7 @@ final class DataFiles {
                 || (group.isRepetition(Type.Repetition.REPEATED) && !(group instanceof MessageType));
     }
 
-    private static Stream<Field> fieldsIn(DataType type) {
+    static Stream<Field> fieldsIn(DataType type) {
         if (type instanceof DataType.Array array) {
             return fieldsIn(array.elementType());
         } else if (type instanceof DataType.Map map) {

@@ -4,6 +4,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
@@ -11,7 +12,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionSchema;
-import dev.ledgerline.core.cache.SpareNotes;
+import dev.ledgerline.core.cache.IntactNotes;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
@@ -33,14 +34,17 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +55,13 @@ import org.jspecify.annotations.Nullable;
 public final class DeltaImport {
     static final String OPERATION = "import";
     private static final int OLD_COMMITS = 100;
+    private static final int ATTEMPTS = 4;
     private static final String REMEDY = " Import into a new table, or drop this one first.";
 
     private final Store source;
     private final PartitionTimes times;
     private final Resources resources;
     private final LongConsumer progress;
-    private final boolean mayCopy;
     private final LogListing log;
     private final List<LogFile> wholeLog;
     private final String mark;
@@ -83,11 +87,13 @@ public final class DeltaImport {
             long adds,
             long removes,
             List<String> unenforcedRules,
-            boolean outlastsVacuum) {}
+            boolean outlastsVacuum) {
+        Result outlastingVacuum(boolean outlasts) {
+            return new Result(version, deltaVersion, liveFiles, adds, removes, unenforcedRules, outlasts);
+        }
+    }
 
-    private DeltaImport(
-            Store source, @Nullable ZoneId writerZone, boolean mayCopy, Resources resources, LongConsumer progress) {
-        this.mayCopy = mayCopy;
+    private DeltaImport(Store source, @Nullable ZoneId writerZone, Resources resources, LongConsumer progress) {
         this.source = source;
         this.times = new PartitionTimes(writerZone);
         this.resources = resources;
@@ -120,14 +126,61 @@ public final class DeltaImport {
             LongConsumer progress) {
         requireApart(source, store, name);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
+            Supplier<DeltaImport> newest = () -> new DeltaImport(source, writerZone, resources, progress);
+            Function<Table, Spares> spares = table -> new Spares(source, table, mayCopy, resources);
             if (ledger.tablesNamed(name).contains(name)) {
-                // Whatever Delta's log has become, the table still needs its files.
-                Spares.keepEarlier(source, ledger.table(name), mayCopy, resources);
+                return update(ledger.table(name), source, null, newest, spares);
             }
-            DeltaImport delta = new DeltaImport(source, writerZone, mayCopy, resources, progress);
-            return ledger.tablesNamed(name).contains(name)
-                    ? delta.update(ledger.table(name))
-                    : delta.fill(ledger.create(name, delta.definition));
+            DeltaImport first = newest.get();
+            Table created = ledger.create(name, first.definition);
+            Store folder = created.folder();
+            try {
+                return update(created, source, first, newest, spares);
+            } catch (LedgerlineException failure) {
+                // An empty table left behind would pass for the imported one.
+                try {
+                    created.drop(null, 0L);
+                    Spares.discard(source, folder);
+                } catch (LedgerlineException kept) {
+                    failure.addSuppressed(kept);
+                }
+                throw failure;
+            }
+        }
+    }
+
+    /** @param first the first attempt, if Delta's log has been read for it */
+    private static Result update(
+            Table table,
+            Store source,
+            @Nullable DeltaImport first,
+            Supplier<DeltaImport> newest,
+            Function<Table, Spares> newSpares) {
+        TableInfo info = table.describe(At.newest());
+        if (!source.location().equals(info.root())) {
+            throw conflict(
+                    "The table '" + table.name() + "' exists, and was not imported from " + source.location() + ".",
+                    info);
+        }
+        for (int attempt = 1; ; attempt++) {
+            // Whatever Delta's log has become, the table still needs its files.
+            Spares spares = newSpares.apply(table);
+            spares.keepEarlier();
+            try {
+                Result result = (first != null && attempt == 1 ? first : newest.get()).update(table, spares);
+                if (first != null || result.outlastsVacuum() || result.removes() == 0) {
+                    return result;
+                }
+                // The files that had no spares may have left the table.
+                spares = newSpares.apply(table);
+                spares.keepEarlier();
+                return result.outlastingVacuum(spares.isRecorded());
+            } catch (Overtaken overtaken) {
+                if (attempt == ATTEMPTS) {
+                    throw LedgerlineException.conflict(
+                            overtaken.detail(), lastCommit(table).version());
+                }
+            }
         }
     }
 
@@ -142,28 +195,11 @@ public final class DeltaImport {
         }
     }
 
-    private Result fill(Table created) {
-        try {
-            Spares.keepEarlier(source, created, mayCopy, resources);
-            return update(created);
-        } catch (LedgerlineException failure) {
-            // An empty table left behind would pass for the imported one.
-            try {
-                created.drop(null, 0L);
-                if (spares != null) {
-                    spares.discard();
-                }
-            } catch (LedgerlineException kept) {
-                failure.addSuppressed(kept);
-            }
-            throw failure;
-        }
-    }
-
-    private Result update(Table table) {
+    private Result update(Table table, Spares spares) {
         TableInfo before = table.describe(At.newest());
         long imported = importedVersion(table, before);
-        spares = new Spares(source, table.folder(), mayCopy, resources);
+        this.spares = spares;
+        spares.begin();
         definition = inOrderOf(before.schema());
         if (!isFollowing(table)) {
             return followCompactions(table, before, imported);
@@ -173,18 +209,12 @@ public final class DeltaImport {
                 imported >= 0 && LogMark.holds(source, lastCommit(table).author());
         if (goesOn && imported == log.newestVersion()) {
             noteIfIntact(table, false);
-            return new Result(
-                    before.version(),
-                    imported,
-                    before.liveFiles(),
-                    0,
-                    0,
-                    header.rulesForWriters(definition),
-                    spares().areComplete());
+            spares.settle(paths -> false);
+            return unchanged(before, imported);
         }
         Change change =
                 imported < 0 ? sortFirst(table) : sortDifference(goesOn ? log.commitsAfter(imported) : null, table);
-        spares().makeDurable();
+        spares.settle(this::wereRemovedSince);
         CommitOptions options = CommitOptions.NONE.withOperation(OPERATION);
         long version = before.version();
         if (!newColumns.isEmpty()
@@ -194,20 +224,51 @@ public final class DeltaImport {
         }
         options = options.withAuthor(mark).withVersion(version + 1);
         // With an epoch that the table has, the commit would be skipped.
-        version = table.adopt(
-                change, imported == log.newestVersion() ? options : options.withEpoch(app(), log.newestVersion()));
+        version = adopt(
+                table,
+                change,
+                imported == log.newestVersion() ? options : options.withEpoch(app(), log.newestVersion()));
         Result result = resultOf(table, version, change);
         noteIfIntact(
                 table,
                 imported < 0
-                        || (change.removeCount() == 0 && new SpareNotes(table.folder()).wasIntactAt(source, imported)));
+                        || (change.removeCount() == 0
+                                && new IntactNotes(table.folder()).wasIntactAt(source, imported)));
         return result;
+    }
+
+    /** With no other commit in the way, a conflict comes from vacuum, which may have deleted a spare. */
+    private static long adopt(Table table, Change change, CommitOptions options) {
+        try {
+            return table.adopt(change, options);
+        } catch (LedgerlineException e) {
+            if (e.code() == ErrorCode.CONFLICT
+                    && Objects.equals(options.version(), lastCommit(table).version() + 1)) {
+                throw new Overtaken(e.detail());
+            }
+            throw e;
+        }
+    }
+
+    /** Whether Delta has removed all these files since its log was listed. It may have, if those commits are gone. */
+    private boolean wereRemovedSince(Set<String> paths) {
+        List<String> later = new LogListing(source).commitsAfter(log.newestVersion());
+        Set<String> left = new HashSet<>(paths);
+        for (LogFile commit : LogFile.ofCommits(source, later == null ? List.of() : later)) {
+            commit.read(LogFile.Detail.FILES, (kind, fields) -> {
+                FileAction action = FileAction.of(kind, fields, source.location());
+                if (!action.isAdd()) {
+                    left.remove(action.path());
+                }
+            });
+        }
+        return later == null || left.isEmpty();
     }
 
     /** The history tells where an earlier release or a killed import left no note. */
     private void noteIfIntact(Table table, boolean isKnownIntact) {
         if (source.isRemote() && (isKnownIntact || hasNeverRemoved(table))) {
-            new SpareNotes(table.folder()).noteIntact(source, log.newestVersion());
+            new IntactNotes(table.folder()).noteIntact(source, log.newestVersion());
         }
     }
 
@@ -218,7 +279,10 @@ public final class DeltaImport {
                 && commits.stream().allMatch(commit -> commit.version() <= 1 || commit.removed() == 0);
     }
 
-    /** Exchanges the files that Delta has compacted for its new ones. That changes no row, and so undoes no commit. */
+    /**
+     * Exchanges the files that Delta has compacted for its new ones, unless the table keeps spares and so needs none of
+     * them. That changes no row, and so undoes no commit.
+     */
     private Result followCompactions(Table table, TableInfo before, long imported) {
         String name = "The table '" + table.name() + "' ";
         if (imported == log.newestVersion() && mark.equals(lastCommit(table).author())) {
@@ -229,10 +293,13 @@ public final class DeltaImport {
         if (!compactions.onlyMoveRows()) {
             throw conflict(name + "has commits of its own, which another import could undo.", before);
         }
+        if (spares().isRecorded()) {
+            return unchanged(before, imported);
+        }
         if (compactions.changesMetadata() && !hasColumnsAsImported(table)) {
-            // The new files would lack a column that Delta has dropped.
             requireKept(table.name(), before.definition());
         }
+        requireStored(before.schema(), definition.schema(), before);
         definition = before.definition();
         List<MaskedRun> held = table.read(At.version(before.version())).files();
         Change change = difference(table, held, true, sort -> sort.run(compactions.moves(), List.of(), Long.MIN_VALUE));
@@ -242,10 +309,7 @@ public final class DeltaImport {
             throw LedgerlineException.conflict(
                     name
                             + "has commits of its own, and has changed or removed a file that Delta has compacted since, so"
-                            + " Delta's new files would bring rows back."
-                            + (spares().areComplete()
-                                    ? " The table keeps links or copies of the earlier files."
-                                    : " Stop Delta's VACUUM, and run the import without --no-copies."),
+                            + " Delta's new files would bring rows back. Stop Delta's VACUUM, and run the import without --no-copies.",
                     before.version());
         }
         keepNewFiles(compactions.moves());
@@ -256,6 +320,35 @@ public final class DeltaImport {
                 .withSchemaVersion(before.version())
                 .withEpoch(app(), log.newestVersion());
         return resultOf(table, table.commit(change, options), change);
+    }
+
+    /** Delta's new files hold only its own columns, while those that they replace may hold any. */
+    private static void requireStored(List<Field> fields, List<Field> inDelta, TableInfo info) {
+        for (Field field : fields) {
+            Field stored = inDelta.stream()
+                    .filter(other -> other.physicalName().equalsIgnoreCase(field.physicalName()))
+                    .findAny()
+                    .orElseThrow(() -> LedgerlineException.conflict(
+                            "Delta's compacted files lack the table's column '" + field.name()
+                                    + "', so following them could empty it. Run the import without --no-copies while"
+                                    + " Delta still has the earlier files, or else drop that column.",
+                            info.version()));
+            requireStored(
+                    DataFiles.fieldsIn(field.type()).toList(),
+                    DataFiles.fieldsIn(stored.type()).toList(),
+                    info);
+        }
+    }
+
+    private Result unchanged(TableInfo table, long imported) {
+        return new Result(
+                table.version(),
+                imported,
+                table.liveFiles(),
+                0,
+                0,
+                header.rulesForWriters(definition),
+                spares().isRecorded());
     }
 
     /** Whether a commit has given one of the replaced files other partition values. */
@@ -279,7 +372,7 @@ public final class DeltaImport {
                 }
             });
         }
-        spares().makeDurable();
+        spares().settle(this::wereRemovedSince);
     }
 
     /** Whether Delta's columns are those of the table's last import. False if that version has expired. */
@@ -315,7 +408,7 @@ public final class DeltaImport {
                 change.addCount(),
                 change.removeCount(),
                 header.rulesForWriters(definition),
-                spares().areComplete());
+                spares().isRecorded());
     }
 
     private Spares spares() {
@@ -392,9 +485,6 @@ public final class DeltaImport {
      */
     private long importedVersion(Table table, TableInfo info) {
         String name = "The table '" + table.name() + "' ";
-        if (!source.location().equals(info.definition().root())) {
-            throw conflict(name + "exists, and was not imported from " + source.location() + ".", info);
-        }
         long imported = info.epochs().getOrDefault(app(), -1L);
         if ((imported < 0 && !info.epochs().isEmpty()) || imported > log.newestVersion()) {
             throw conflict(name + "came from a Delta table that has been replaced or rolled back since.", info);

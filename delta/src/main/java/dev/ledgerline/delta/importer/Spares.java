@@ -2,143 +2,252 @@ package dev.ledgerline.delta.importer;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.backup.Mirror;
 import dev.ledgerline.core.cache.FolderLook;
-import dev.ledgerline.core.cache.SpareNotes;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.disk.HardLinks;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Table;
+import dev.ledgerline.core.table.View;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Links a table's imported files into its {@link SpareRoot}, where they outlast Delta's vacuum, and copies those that
- * cannot be linked. Thread-safe.
+ * Links a table's imported files into its {@link SpareFolder}, where they outlast Delta's vacuum, and copies those that
+ * cannot be linked. Once every live file has its spare, the log records that the table keeps spares, and from then on
+ * refuses an entry without one. Make one for each attempt at an import. Thread-safe.
  */
 final class Spares {
-    private static final int COPIES_AT_ONCE = 1000;
+    private static final int FILES_AT_ONCE = 1000;
 
-    private final Store spareRoot;
-    private final SpareNotes notes;
-    private final FolderLook originals;
+    private final Store source;
+    private final Table table;
+    private final SpareFolder folder;
+    private final Cores cores;
     private final @Nullable HardLinks links;
-    private final @Nullable Mirror copies;
-    private final Set<String> uncopied = new LinkedHashSet<>();
-    private volatile boolean areComplete = true;
+    private final Mirror copies;
+    private final boolean wasFilledEarlier;
+    private final boolean mayCopy;
+    private final boolean hadSpares;
+    private final Set<String> unlinked = new LinkedHashSet<>();
 
-    /** Only after Delta's log was listed, so that the files which it names are found. */
-    Spares(Store source, Store folder, boolean mayCopy, Resources resources) {
-        spareRoot = folder.under(SpareRoot.folderFor(source.location()));
-        notes = new SpareNotes(folder);
-        originals = FolderLook.at(source);
-        links = source.isRemote() || folder.isRemote()
+    /** Some of the files that are neither in Delta's folder nor among the spares. */
+    private final Set<String> absent = new LinkedHashSet<>();
+
+    private volatile FolderLook originals;
+    private boolean isRecorded;
+    private volatile boolean hasKeptAny;
+    private boolean hasPassedOver;
+
+    /** One whose files all have their spares, or -1. */
+    private long sparedVersion = -1;
+
+    /** @param mayCopy a table that keeps spares gets its copies all the same */
+    Spares(Store source, Table table, boolean mayCopy, Resources resources) {
+        this.source = source;
+        this.table = table;
+        folder = new SpareFolder(table.folder(), source.location());
+        cores = resources.cores();
+        links = source.isRemote() || table.folder().isRemote()
                 ? null
-                : new HardLinks(Path.of(source.location()), Path.of(spareRoot.location()));
-        copies = mayCopy ? new Mirror(source, spareRoot, resources) : null;
+                : new HardLinks(
+                        Path.of(source.location()), Path.of(folder.store().location()));
+        copies = new Mirror(source, folder.store(), resources);
+        isRecorded = table.keepsSpares();
+        wasFilledEarlier = !isRecorded && folder.wasFilledEarlier();
+        this.mayCopy = mayCopy || isRecorded || wasFilledEarlier;
+        hadSpares = FolderLook.at(folder.store()) != FolderLook.EMPTY;
+        originals = FolderLook.BLIND;
     }
 
     /** Makes up for earlier imports that kept no spares. Older versions need those of the removed files. */
-    static void keepEarlier(Store source, Table table, boolean mayCopy, Resources resources) {
-        if (source.location().equals(table.describe(At.newest()).root())) {
-            new Spares(source, table.folder(), mayCopy, resources).keepAll(table);
+    synchronized void keepEarlier() {
+        if (isRecorded) {
+            return;
+        }
+        View view = table.read(At.newest());
+        boolean isEmpty = view.files().stream().allMatch(run -> run.liveRows() == 0);
+        if (!isEmpty && !hadSpares && !(mayKeepAny() && FolderLook.holdsData(source.location()))) {
+            return;
+        }
+        begin();
+        view.files().forEach(run -> keepAll(run, RowBatch.EXTERNAL));
+        makeDurable();
+        sparedVersion = absent.isEmpty() && !hasPassedOver ? view.version() : -1;
+        boolean hasFiles = hasKeptAny;
+        table.vacuum().removalRecords().forEach(run -> keepAll(run, 0));
+        makeDurable();
+        if (sparedVersion >= 0 && hasFiles) {
+            record();
         }
     }
 
-    private void keepAll(Table table) {
-        if (!notes.areSparesComplete()) {
-            table.read(At.newest()).files().forEach(run -> keepAll(run, RowBatch.EXTERNAL));
-            table.vacuum().removalRecords().forEach(run -> keepAll(run, 0));
-            makeDurable();
-            if (areComplete) {
-                notes.noteComplete();
-            }
-        }
-        if (copies != null) {
-            copyNoted(notes.lacking());
-        }
+    private boolean mayKeepAny() {
+        return mayCopy || links != null;
     }
 
-    private void copyNoted(Store lacking) {
-        List<String> paths;
-        do {
-            paths = lacking.list("", "", COPIES_AT_ONCE);
-            paths.forEach(this::copy);
-            copyTheRest();
-            lacking.delete(paths);
-        } while (paths.size() == COPIES_AT_ONCE);
+    /** Only after Delta's log was listed, so that the files which it names are found. */
+    synchronized void begin() {
+        originals = FolderLook.at(source);
+        absent.clear();
+        hasPassedOver = false;
     }
 
+    /** For a file that Delta's log adds. It replaces the spare of an earlier file of that path. */
     void keep(String path) {
-        if (Names.isValid(path)
-                && (links == null || !links.link(path))
-                && originals.of(path) != FolderLook.Presence.ABSENT) {
-            copy(path);
+        if (!Names.isValid(path)) {
+            return;
+        }
+        if (links != null && links.link(path)) {
+            hasKeptAny = true;
+        } else if (!hadSpares && originals.of(path) == FolderLook.Presence.ABSENT) {
+            noteAbsent(path);
+        } else {
+            copyLater(path);
         }
     }
 
-    void makeDurable() {
+    /**
+     * Makes the spares durable, before the commit of their files.
+     *
+     * @param wereRemoved whether Delta's log has removed all these files since it was read
+     * @throws Overtaken if Delta's vacuum has taken a file
+     */
+    synchronized void settle(Predicate<Set<String>> wereRemoved) {
+        makeDurable();
+        if (absent.isEmpty()) {
+            if (!isRecorded && sparedVersion >= 0 && !hasPassedOver && (mayCopy || hasKeptAny)) {
+                record();
+            }
+            return;
+        }
+        String file = source.location() + "/" + absent.iterator().next();
+        if (wereRemoved.test(absent)) {
+            throw new Overtaken("Delta's VACUUM has deleted " + file + " during the import, which committed nothing.");
+        }
+        if (isRecorded && !hasKeptAny) {
+            // A table that was empty turns out to be one of entries alone.
+            table.endSparesIfEmpty();
+            isRecorded = table.keepsSpares();
+        }
+        if (isRecorded || wasFilledEarlier || (mayCopy && hasKeptAny)) {
+            throw LedgerlineException.badRequest("Delta's log lists " + file + ", which is missing. Nothing was"
+                    + " imported. Put the file back, or remove its entry in Delta, as FSCK REPAIR TABLE does."
+                    + (isRecorded || wasFilledEarlier ? "" : " --no-copies takes the entry as it is."));
+        }
+        sparedVersion = -1;
+    }
+
+    /** Whether the log says that the table keeps spares. */
+    synchronized boolean isRecorded() {
+        return isRecorded;
+    }
+
+    /** For a table that was dropped without files. */
+    static void discard(Store source, Store tableFolder) {
+        Store spares = new SpareFolder(tableFolder, source.location()).store();
+        List<String> names;
+        do {
+            names = spares.list("", "", 10_000);
+            spares.delete(names);
+        } while (!names.isEmpty());
+    }
+
+    private void record() {
+        table.keepSpares(sparedVersion);
+        isRecorded = true;
+    }
+
+    private void makeDurable() {
         copyTheRest();
         if (links != null) {
             links.sync();
         }
     }
 
-    /** For a table that was dropped without files. */
-    void discard() {
-        List<String> names;
-        do {
-            names = spareRoot.list("", "", 10_000);
-            spareRoot.delete(names);
-        } while (!names.isEmpty());
-        notes.noteIncomplete();
-    }
-
-    boolean areComplete() {
-        return notes.areSparesComplete();
-    }
-
-    private synchronized void copy(String path) {
-        if (copies == null) {
-            if (areComplete) {
-                notes.noteIncomplete();
-                areComplete = false;
-            }
-        } else if (uncopied.add(path) && uncopied.size() == COPIES_AT_ONCE) {
+    private synchronized void copyLater(String path) {
+        if (unlinked.add(path) && unlinked.size() == FILES_AT_ONCE) {
             copyTheRest();
         }
     }
 
-    private synchronized void copyTheRest() {
-        if (copies == null || uncopied.isEmpty()) {
-            return;
+    private void copyTheRest() {
+        List<String> paths = List.copyOf(unlinked);
+        unlinked.clear();
+        if (!mayCopy) {
+            // A copy that an unfinished import has left must not stand for a later file of its path.
+            Set<String> lacking = Set.copyOf(lackingAmong(paths));
+            lacking.forEach(this::passOver);
+            paths = paths.stream().filter(path -> !lacking.contains(path)).toList();
         }
+        List<String> gone = new ArrayList<>();
+        List<String> wanted = new ArrayList<>();
+        paths.forEach(path -> (originals.of(path) == FolderLook.Presence.ABSENT ? gone : wanted).add(path));
+        gone.addAll(copy(wanted));
+        List<String> lacking = lackingAmong(gone);
+        lacking.forEach(this::noteAbsent);
+        hasKeptAny |= lacking.size() < paths.size();
+    }
+
+    private void passOver(String path) {
+        hasPassedOver = true;
+        if (originals.of(path) == FolderLook.Presence.ABSENT) {
+            noteAbsent(path);
+        }
+    }
+
+    private synchronized void noteAbsent(String path) {
+        if (absent.size() < FILES_AT_ONCE) {
+            absent.add(path);
+        }
+    }
+
+    private List<String> lackingAmong(List<String> paths) {
+        return hadSpares && !paths.isEmpty() ? folder.lackingAmong(paths, cores) : paths;
+    }
+
+    /** Returns those that Delta's folder lacks. */
+    private List<String> copy(List<String> paths) {
         try {
-            copies.copy(List.copyOf(uncopied));
+            return copies.copy(paths);
         } catch (LedgerlineException e) {
             throw new LedgerlineException(
                     e.code(),
-                    "The import could not copy Delta's files to " + spareRoot.location() + ", and committed nothing. "
-                            + e.detail() + " With --no-copies, the table depends on Delta's folder instead.",
+                    "The import could not copy Delta's files to "
+                            + folder.store().location()
+                            + ", and committed nothing. " + e.detail()
+                            + (isRecorded || wasFilledEarlier
+                                    ? ""
+                                    : " With --no-copies, the table depends on Delta's folder instead."),
                     e);
-        } finally {
-            uncopied.clear();
         }
     }
 
     private void keepAll(MaskedRun run, int flags) {
-        for (KeyMerge files = new KeyMerge(List.of(run), 1 << 16); files.advance(); ) {
-            if ((files.cursor().flags() & flags) == flags) {
-                keep(files.cursor().path());
+        KeyMerge files = new KeyMerge(List.of(run), 1 << 16);
+        for (boolean more = files.advance(); more; ) {
+            List<String> paths = new ArrayList<>();
+            for (; more && paths.size() < FILES_AT_ONCE; more = files.advance()) {
+                if ((files.cursor().flags() & flags) == flags
+                        && Names.isValid(files.cursor().path())) {
+                    paths.add(files.cursor().path());
+                }
             }
+            // Such a spare is its entry's, while Delta may have given the path to another file since.
+            List<String> wanted = wasFilledEarlier ? lackingAmong(paths) : paths;
+            hasKeptAny |= wanted.size() < paths.size();
+            wanted.forEach(this::keep);
         }
     }
 }

@@ -2,12 +2,16 @@ package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.Folders;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.rows.duck.Jobs;
 import dev.ledgerline.rows.duck.Scratch;
@@ -16,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,12 +83,17 @@ public final class TableFolder {
         return store;
     }
 
-    /** The length of the file in the store, or -1 if it is missing. */
+    /** The length of the file in the store, or else of its spare, or -1 if it is missing. */
     public long storedSize(DataFile file) {
-        if (isRemote(file)) {
-            return storeAt(folderOf(file)).size(file.path());
+        long size = sizeOf(folderOf(file), file);
+        return size >= 0 || file.root() == null ? size : sizeOf(SpareRoot.of(file.root(), location), file);
+    }
+
+    private long sizeOf(String folder, DataFile file) {
+        if (isRemote(folder)) {
+            return storeAt(folder).size(file.path());
         }
-        Path path = Path.of(file.location(location));
+        Path path = Path.of(folder, file.path());
         return Files.isRegularFile(path) ? path.toFile().length() : -1;
     }
 
@@ -95,7 +105,7 @@ public final class TableFolder {
     }
 
     private Optional<String> stampOf(DataFile file) {
-        if (isRemote(file)) {
+        if (isRemote(folderOf(file))) {
             return Optional.ofNullable(storeAt(folderOf(file)).find(file.path()))
                     .map(found -> found.tag() + " " + found.storedMillis());
         }
@@ -157,13 +167,42 @@ public final class TableFolder {
 
     /** Where a file lies, or where a remote one is to be {@linkplain #copy copied}. */
     LocalFile placeOf(DataFile file, Scratch scratch) {
-        return new LocalFile(
-                file, isRemote(file) ? scratch.newPath() : Path.of(file.location(location)), file.location(location));
+        if (isRemote(file)) {
+            return new LocalFile(file, scratch.newPath(), file.location(location));
+        }
+        String folder = SpareFolder.toRead(file.root(), location, file.path(), file.size(), this::storeAt);
+        return new LocalFile(file, Path.of(folder, file.path()), file.location(location));
     }
 
+    /** Turns to the spare of an imported file that Delta has deleted since the plan. */
     void copy(LocalFile file) {
-        storeAt(folderOf(file.entry()))
-                .getFile(file.entry().path(), file.entry().size(), file.path());
+        DataFile entry = file.entry();
+        try {
+            copy(folderOf(entry), file);
+        } catch (LedgerlineException failure) {
+            String other = SpareFolder.toRead(entry.root(), location, entry.path(), entry.size(), this::storeAt);
+            if (other.equals(folderOf(entry))) {
+                throw failure;
+            }
+            copy(other, file);
+        }
+    }
+
+    private void copy(String folder, LocalFile file) {
+        DataFile entry = file.entry();
+        if (isRemote(folder)) {
+            storeAt(folder).getFile(entry.path(), entry.size(), file.path());
+            return;
+        }
+        // Readers follow symbolic links, which a store does not.
+        Path stored = Path.of(folder, entry.path());
+        try {
+            Files.copy(stored, file.path(), StandardCopyOption.REPLACE_EXISTING);
+        } catch (NoSuchFileException missing) {
+            throw CorruptException.missing(stored.toString());
+        } catch (IOException e) {
+            throw StoreException.failed("read", stored.toString(), e);
+        }
     }
 
     public void release(List<LocalFile> fetched) {
@@ -200,8 +239,9 @@ public final class TableFolder {
         return file.root() == null ? location : file.root();
     }
 
+    /** Whether it is copied before it is read. An imported one is if it or its spare lies in S3. */
     public boolean isRemote(DataFile file) {
-        return isRemote(folderOf(file));
+        return isRemote(folderOf(file)) || isRemote(location);
     }
 
     private Store storeAt(String folder) {

@@ -7,7 +7,6 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.client.transport.Refusal;
-import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.pack.PackJob;
 import dev.ledgerline.rows.data.TableFolder;
@@ -51,7 +50,6 @@ public final class PackTask {
         TableFolder folder = TableFolder.forUpkeep(info.location(), resources);
         PackTask task = new PackTask(
                 new Packing(table.withDeletionVectors(), info, input.readVersion(), folder, settings, null));
-        ImportedFiles imported = ImportedFiles.of(info.definition(), info.location());
         task.pack(input.files().stream()
                 .map(file -> new DataFile(
                         file.path(),
@@ -60,7 +58,7 @@ public final class PackTask {
                         SmallFiles.parse(file.partition()),
                         null,
                         true,
-                        file.external() ? imported.rootOf(file.path()) : null,
+                        file.external() ? info.root() : null,
                         Map.of(),
                         DeletionVector.parse(file.deletionVector()),
                         file.crc32c()))

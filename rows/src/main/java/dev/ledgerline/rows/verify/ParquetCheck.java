@@ -8,7 +8,6 @@ import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.command.DataFileCheck;
-import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.parquet.CheckedFile;
 import dev.ledgerline.parquet.PageChecksums;
 import dev.ledgerline.parquet.StoredColumn;
@@ -66,10 +65,7 @@ public final class ParquetCheck implements DataFileCheck {
     public List<String> missingAmong(TableInfo table, List<String> paths) {
         TableFolder folder = new TableFolder(table.location());
         String root = table.definition().root();
-        ImportedFiles imported = ImportedFiles.of(table.definition(), table.location());
         return paths.parallelStream()
-                .filter(path -> imported.hasNoSpares()
-                        || folder.storedSize(new DataFile(path, 0, 0, Map.of(), null, true, imported.spareRoot())) < 0)
                 .filter(path -> folder.storedSize(DataFile.of(path, 0)) < 0)
                 .filter(path ->
                         root == null || folder.storedSize(new DataFile(path, 0, 0, Map.of(), null, true, root)) < 0)

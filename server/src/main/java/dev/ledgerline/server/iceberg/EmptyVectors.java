@@ -49,9 +49,8 @@ final class EmptyVectors {
     }
 
     /** Stores one for each of these files, where vacuum will find it. */
-    static List<DeleteFile> provide(TableInfo table, Collection<Selection> files) {
+    static List<DeleteFile> provide(TableInfo table, ImportedFiles imported, Collection<Selection> files) {
         EmptyVectors vectors = new EmptyVectors(table);
-        ImportedFiles imported = ImportedFiles.of(table.definition(), table.location());
         files.stream()
                 // So that a repeated plan finds its vectors.
                 .sorted(Comparator.comparing(some -> some.run().ref().id().toString()))

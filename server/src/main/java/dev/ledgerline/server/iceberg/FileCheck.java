@@ -83,7 +83,7 @@ final class FileCheck {
     /** The committed values of each partition column, in the order of the batch. */
     private final List<Vector> batchPartitions;
 
-    private @Nullable ImportedFiles imported;
+    private final ImportedFiles imported;
     private final Map<String, Store> importedFolders = new HashMap<>();
     private volatile @Nullable Judged lastJudged;
 
@@ -97,7 +97,8 @@ final class FileCheck {
             Store folder, String path, long size, Run run, int row, boolean counted, CheckedRows passed) {}
 
     /** @param table at its newest version, since a client may read any version with the newest columns */
-    FileCheck(Resources resources, WaitingThreads readers, TableInfo table, Reader reader) {
+    FileCheck(Resources resources, WaitingThreads readers, TableInfo table, ImportedFiles imported, Reader reader) {
+        this.imported = imported;
         this.reader = reader;
         this.resources = resources;
         this.readers = readers;
@@ -501,9 +502,6 @@ final class FileCheck {
     }
 
     private Store importedFolder(String path) {
-        if (imported == null) {
-            imported = ImportedFiles.of(table.definition(), table.location());
-        }
         return importedFolders.computeIfAbsent(imported.rootOf(path), root -> {
             Store opened = Stores.open(root);
             // Its files would all seem absent, and so pass unchecked.

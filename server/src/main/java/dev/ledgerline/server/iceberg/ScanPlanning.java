@@ -210,7 +210,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         ledger.planner().forEach(view.files(), condition, page.range(), planned::add);
         planned.forEach(ScanPlanning::requireNoVectors);
         JsonNode filter = parse(page.filter());
-        FileCheck check = new FileCheck(resources, readers, shown, page.reader());
+        FileCheck check = new FileCheck(resources, readers, shown, view.imported(), page.reader());
         CheckedPage checked = check.requireReadable(
                 planned,
                 page.selectedAmong(shown.schema().size()),
@@ -231,7 +231,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             Map<Doubt, Collection<Selection>> doubted = new HashMap<>();
             FloatTerms.doubtsOf(filter, view.definition())
                     .forEach(doubt -> doubted.put(doubt, mayHoldAny(List.of(doubt.rows()), planned, view, page)));
-            deletes = doubted.isEmpty() ? List.of() : readWhole(doubted, check, shown);
+            deletes = doubted.isEmpty() ? List.of() : readWhole(doubted, check, shown, view);
         } else if (!checked.misplaced().isEmpty()) {
             deletes = List.of(new DeleteFile(EmptyDeletes.provide(table, shown), checked.misplaced()));
         }
@@ -242,6 +242,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                 guard == null ? HandleGuard.Lead.NONE : guard.provide(shown, page, isEmpty),
                 view.definition(),
                 shown,
+                view.imported(),
                 Residual.of(filter, view.definition()),
                 page.reader(),
                 checked,
@@ -252,7 +253,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
 
     /** Has PyIceberg skip no row group of the files that may hold a doubted number. Refuses what it would still misjudge. */
     private static List<DeleteFile> readWhole(
-            Map<Doubt, Collection<Selection>> doubted, FileCheck check, TableInfo table) {
+            Map<Doubt, Collection<Selection>> doubted, FileCheck check, TableInfo table, View view) {
         Map<RunId, Selection> all = new HashMap<>();
         doubted.forEach((doubt, files) -> {
             if (doubt.value() == 0) {
@@ -264,7 +265,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                     .or(some.rows()));
         });
         try {
-            return EmptyVectors.provide(table, all.values());
+            return EmptyVectors.provide(table, view.imported(), all.values());
         } catch (StoreException e) {
             // A full store must not stop readers.
             doubted.forEach((doubt, files) -> check.requireNone(doubt, files, e));

@@ -67,6 +67,7 @@ final class TaskFormat implements PlanFormat {
             HandleGuard.Lead lead,
             TableDefinition table,
             TableInfo newest,
+            ImportedFiles imported,
             String residual,
             Reader reader,
             CheckedPage checked,
@@ -86,7 +87,7 @@ final class TaskFormat implements PlanFormat {
         this.startWithoutPartition = startOf(TableMetadata.unpartitionedSpecId(newest));
         this.ownFolder = folder(newest.location());
         this.importedFolder = folder(Objects.requireNonNullElse(table.root(), newest.location()));
-        this.imported = ImportedFiles.of(table, newest.location());
+        this.imported = imported;
         // Without a residual the Java client fails, and with "true" its generic reader would return rows unfiltered.
         this.end = literal(",\"residual-filter\":" + residual + "}");
     }

@@ -160,7 +160,8 @@ final class CommitLines implements Listing.Source {
         ActionWriter writer = new ActionWriter(
                 definition,
                 StatsColumns.ALL,
-                ImportedFiles.of(definition, table.folder().location()));
+                ImportedFiles.of(
+                        definition, table.folder().location(), definition.root() != null && table.keepsSpares()));
         columns = new Columns(definition, sizes, writer, budget.reserve(Use.PLAN, "reading a commit", bytes));
     }
 

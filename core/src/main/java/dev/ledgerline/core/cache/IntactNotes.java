@@ -5,44 +5,20 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 
-/** What is noted about a table's spares, as empty objects in its folder. Thread-safe. */
-public final class SpareNotes {
-    private static final String COMPLETE = "_ledgerline/imports-linked";
-
+/**
+ * Notes, as empty objects in a table's folder, up to which version Delta has removed none of its files. They only choose
+ * between an original and its spare in plans. Thread-safe.
+ */
+public final class IntactNotes {
     /** A name goes on with a Delta version and the size of its commit. */
     private static final String INTACT = "_ledgerline/imports-intact/";
-
-    /** A name goes on with the path of a file that a commit added under the root without a spare. */
-    private static final String LACKING = "_ledgerline/imports-lack";
 
     private static final int MOST_NOTES = 100;
 
     private final Store folder;
 
-    public SpareNotes(Store folder) {
+    public IntactNotes(Store folder) {
         this.folder = folder;
-    }
-
-    /** Whether every imported file that could be found has a spare. */
-    public boolean areSparesComplete() {
-        return folder.size(COMPLETE) >= 0;
-    }
-
-    public void noteComplete() {
-        folder.create(COMPLETE, ByteBuffer.allocate(0));
-    }
-
-    public void noteIncomplete() {
-        folder.delete(List.of(COMPLETE));
-    }
-
-    public void noteLacking(String path) {
-        lacking().create(path, ByteBuffer.allocate(0));
-    }
-
-    /** The folder of those notes, each under its file's path. */
-    public Store lacking() {
-        return folder.under(LACKING);
     }
 
     /** Notes that up to this version, Delta has removed no file that the table ever had. */
