@@ -73,7 +73,6 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
-- [Engines missed each other's rows in a CHAR column](spark-char-columns-missed-rows.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)

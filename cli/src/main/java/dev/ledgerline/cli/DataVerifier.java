@@ -52,8 +52,9 @@ final class DataVerifier {
     static Findings findingsOf(TableClient table, long version) {
         DataVerifier verifier = new DataVerifier(table.describe(At.version(version)));
         PlanRequest all = PlanRequest.ALL.at(At.version(version));
-        for (Split split : table.splits(all, BATCH_FILES).splits()) {
-            try (Plan plan = table.withDeletionVectors().plan(all.withStats(true), version, split)) {
+        TableClient reader = table.withDeletionVectors().withCharPadding();
+        for (Split split : reader.splits(all, BATCH_FILES).splits()) {
+            try (Plan plan = reader.plan(all.withStats(true), version, split)) {
                 verifier.check(plan.toList());
             }
         }

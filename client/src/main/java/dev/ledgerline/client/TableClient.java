@@ -6,6 +6,8 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.DeletionVector;
+import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KeyProgress;
@@ -26,6 +28,7 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.VacuumReport;
 import dev.ledgerline.api.VerifyReport;
+import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.transport.Request;
 import dev.ledgerline.client.transport.Response;
@@ -60,7 +63,8 @@ public final class TableClient {
         }
         this.name = name;
         this.transport = transport;
-        this.routes = new TableRoutes(transport, "/v1/tables/" + Request.encode(name), floor, position, null, false);
+        this.routes = new TableRoutes(
+                transport, "/v1/tables/" + Request.encode(name), floor, position, null, List.of(EntryChecksum.FEATURE));
         transport.testFitnessWith(routes.path());
     }
 
@@ -83,7 +87,12 @@ public final class TableClient {
      * plans of a table with deletion vectors, and may not remove a file that has one.
      */
     public TableClient withDeletionVectors() {
-        return new TableClient(name, routes.knowingVectors());
+        return new TableClient(name, routes.knowing(DeletionVector.FEATURE));
+    }
+
+    /** A handle for a program that ignores {@link CharPadding}, or compares no values. Any other is refused plans that may hold it. */
+    public TableClient withCharPadding() {
+        return new TableClient(name, routes.knowing(CharPadding.FEATURE));
     }
 
     public String name() {

@@ -3,7 +3,6 @@ package dev.ledgerline.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.DeletionVector;
-import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +31,18 @@ record TableRoutes(
         VersionFloor floor,
         NewestPosition position,
         @Nullable String pinnedId,
-        boolean knowsVectors) {
+        List<String> features) {
     /** A position goes stale when keys are forgotten, which takes longer than a round trip. */
     private static final int MAX_RENEWALS = 3;
 
     TableRoutes pinnedTo(String id) {
-        return new TableRoutes(transport, path, floor, position, id, knowsVectors);
+        return new TableRoutes(transport, path, floor, position, id, features);
     }
 
-    TableRoutes knowingVectors() {
-        return new TableRoutes(transport, path, floor, position, pinnedId, true);
+    TableRoutes knowing(String feature) {
+        List<String> all =
+                Stream.concat(features.stream(), Stream.of(feature)).distinct().toList();
+        return new TableRoutes(transport, path, floor, position, pinnedId, all);
     }
 
     Request read(String method, String route) {
@@ -62,9 +64,7 @@ record TableRoutes(
     }
 
     private Request positioned(Request request) {
-        Request stated = request.header(
-                DeletionVector.HEADER,
-                knowsVectors ? DeletionVector.FEATURE + "," + EntryChecksum.FEATURE : EntryChecksum.FEATURE);
+        Request stated = request.header(DeletionVector.HEADER, String.join(",", features));
         return position.statedIn(stated.onSuccess(position::note));
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Periods;
+import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -37,7 +38,7 @@ final class Definitions {
 
     /** Those that are properties to Ledgerline too. */
     private static final List<String> OWN = Stream.concat(
-                    Stream.of(TableProperties.ISOLATION, TableProperties.DELETION_VECTORS),
+                    Stream.of(TableProperties.ISOLATION, TableProperties.DELETION_VECTORS, CharPadding.PROPERTY),
                     UpkeepSettings.PROPERTIES.stream())
             .toList();
 

@@ -25,7 +25,7 @@ record TableRef(
 
     /** Its calls fail once this very table has been dropped. */
     TableClient client() {
-        return cluster.client().table(name).withId(id).withDeletionVectors();
+        return cluster.client().table(name).withId(id).withDeletionVectors().withCharPadding();
     }
 
     /** The same for all its versions. A copy of a table keeps its id, but lies elsewhere. */

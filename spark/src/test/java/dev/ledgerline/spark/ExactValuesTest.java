@@ -13,6 +13,9 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -461,6 +464,7 @@ class ExactValuesTest extends OnSpark {
     void enginesAndStatementsMatchTheSameRowsOfACharColumn() throws IOException {
         createWithAPaddedValue("codes");
         sql("UPDATE ledger.codes SET code = code", "INSERT INTO ledger.codes VALUES ('ab')");
+        sql("ALTER TABLE ledger.codes SET TBLPROPERTIES (charPadding = 'removed')");
         commit("codes", "optional binary code (STRING);", Map.of(), row -> row.add("code", "ab"));
 
         assertThat(matchesOfQuery("codes")).isEqualTo(3);
@@ -474,13 +478,74 @@ class ExactValuesTest extends OnSpark {
     }
 
     @Test
-    @KnownBug(value = "spark-char-columns-missed-rows", failsWith = "the rows that Spark finds, against those of query")
-    void alsoWhereAnEarlierReleaseHasStoredThePadding() throws IOException {
+    void paddingThatAnEarlierReleaseMayHaveStoredIsForSparkAloneUntilItIsRemoved() throws Exception {
         createWithAPaddedValue("old_codes");
+        commit("old_codes", "optional binary code (STRING);", Map.of(), row -> row.add("code", "cd  "));
+        String keys =
+                Files.writeString(FOLDER.resolve("old_codes.csv"), "code\nab\n").toString();
+        String delta = FOLDER.resolve("old_codes_delta").toString();
 
-        assertThat(rows("SELECT * FROM ledger.old_codes WHERE code = 'ab'"))
-                .as("the rows that Spark finds, against those of query")
-                .hasSize(matchesOfQuery("old_codes"));
+        for (List<String> command : List.of(
+                List.of("query", "SELECT code FROM old_codes WHERE code = 'ab'"),
+                List.of("query", "SELECT max(code) FROM old_codes"),
+                List.of("files", "old_codes"),
+                List.of("delete", "old_codes", "--where", "code = 'ab'"),
+                List.of("merge", "old_codes", "--source", keys, "--on", "code"),
+                List.of("export", "old_codes", "--store", product.store(), "--to-delta", delta))) {
+            assertThat(product.run(command.toArray(String[]::new)).err())
+                    .as("%s", command)
+                    .contains("'code'", "UPDATE", "charPadding");
+        }
+        assertThat(icebergPlanOf("old_codes")).contains("charPadding");
+        product.output("optimize", "old_codes");
+        product.output("verify", "old_codes", "--data");
+        assertThat(rows("SELECT * FROM ledger.old_codes WHERE code = 'ab'")).hasSize(1);
+
+        sql(
+                "UPDATE ledger.old_codes SET code = code",
+                "ALTER TABLE ledger.old_codes SET TBLPROPERTIES (charPadding = 'removed')");
+
+        assertThat(matchesOfQuery("old_codes")).isOne();
+        assertThat(icebergPlanOf("old_codes")).contains("file-scan-tasks");
+        assertThat(product.run("files", "old_codes", "--version", "1").err()).contains("charPadding");
+        assertThat(product.run("restore", "old_codes", "--version", "1").err()).contains("charPadding");
+        sql("ALTER TABLE ledger.old_codes UNSET TBLPROPERTIES (charPadding)");
+        product.output("restore", "old_codes", "--version", "1");
+        assertThat(product.run("files", "old_codes").err()).contains("charPadding");
+    }
+
+    private static String icebergPlanOf(String table) throws Exception {
+        String coordinator =
+                spark.conf().get("spark.sql.catalog.ledger.coordinator").split(",", -1)[0];
+        HttpRequest plan = HttpRequest.newBuilder(
+                        URI.create(coordinator + "/iceberg/v1/namespaces/default/tables/" + table + "/plan"))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                .build();
+        return HttpClient.newHttpClient()
+                .send(plan, HttpResponse.BodyHandlers.ofString())
+                .body();
+    }
+
+    @Test
+    void aNestedCharIsStoredWithoutItsPaddingToo() throws IOException {
+        String definition = """
+                {"properties":{"charPadding":"removed"},"schema":[{"name":"box","metadata":{"__CHAR_VARCHAR_TYPE_STRING":
+                 "struct<note:string,codes:array<char(4)>,places:map<char(4),char(4)>>"},
+                 "type":{"type":"struct","fields":[{"name":"note","type":"string"},
+                 {"name":"codes","type":{"type":"array","elementType":"string","containsNull":true}},
+                 {"name":"places","type":{"type":"map","keyType":"string","valueType":"string","valueContainsNull":true}}]}}]}""";
+        client.create("nested_codes", Json.readRequest(definition.getBytes(UTF_8), TableDefinition.class));
+
+        sql(
+                "INSERT INTO ledger.nested_codes SELECT struct('n ', array('ab', NULL), map('k', 'v'))",
+                "INSERT INTO ledger.nested_codes SELECT NULL");
+
+        String matching = "box.note = 'n ' AND box.codes[1] = 'ab' AND map_keys(box.places)[1] = 'k'"
+                + " AND map_values(box.places)[1] = 'v' OR box IS NULL";
+        assertThat(product.output("query", "SELECT count(*) FROM nested_codes WHERE " + matching, "--format", "csv")
+                        .lines())
+                .endsWith("2");
     }
 
     @Test

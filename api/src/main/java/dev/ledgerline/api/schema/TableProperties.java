@@ -30,6 +30,7 @@ public final class TableProperties {
             ICEBERG_APPENDS,
             DELETION_VECTORS,
             REQUIRE_FILES,
+            CharPadding.PROPERTY,
             UpkeepSettings.UPKEEP,
             UpkeepSettings.CLUSTER_BY,
             UpkeepSettings.TARGET_FILE_SIZE);

@@ -3,6 +3,8 @@ package dev.ledgerline.core.commit;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.CharPadding;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.replay.Versions;
 import dev.ledgerline.core.runtime.Platform;
@@ -46,6 +48,7 @@ final class Restore implements Proposal {
     private @Nullable LedgerlineException expired;
 
     private Map<String, Entry.Epoch> epochs = Map.of();
+    private @Nullable TableDefinition restoredDefinition;
     private List<Rows> killed = List.of();
     private Snapshot searched = Snapshot.EMPTY;
     private Duration lastStep = Duration.ZERO;
@@ -87,6 +90,7 @@ final class Restore implements Proposal {
             }
             TableState target = table.at(recent, restored);
             epochs = target.epochs();
+            restoredDefinition = target.definition();
             undo = new Undo(table, target);
         } else {
             while (lastStep.compareTo(SHORT_STEP) > 0 && openSteps++ < MOST_OPEN_STEPS) {
@@ -185,6 +189,7 @@ final class Restore implements Proposal {
                     "Other commits kept overtaking the restore. Nothing was written. Try again with a new key, or pause the writers.",
                     draft.version());
         }
+        CharPadding.requireRestorable(Objects.requireNonNull(restoredDefinition), draft.definition());
         Change change =
                 new Change(undo.adds(), undo.removes(), true, request.change().digest());
         change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));

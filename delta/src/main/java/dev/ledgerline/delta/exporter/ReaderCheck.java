@@ -1,6 +1,7 @@
 package dev.ledgerline.delta.exporter;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.Leaf;
@@ -67,6 +68,7 @@ final class ReaderCheck {
             Function<String, Store> importedFolder,
             String target,
             MemoryBudget memory) {
+        CharPadding.requireRemoved(table);
         int96 = new Int96Pages(memory, Use.MAINTENANCE);
         answered = FooterBounds.answeredLeaves(table);
         this.table = table;

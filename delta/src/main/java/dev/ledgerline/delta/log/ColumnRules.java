@@ -4,16 +4,14 @@ import static dev.ledgerline.api.LedgerlineException.badRequest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.Field;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** What the metadata of a Delta table's column asks of readers and writers. */
 final class ColumnRules {
-    private static final Pattern PADDED = Pattern.compile("\\bchar\\(", Pattern.CASE_INSENSITIVE);
-
     private static final List<Map.Entry<String, String>> FOR_WRITERS = List.of(
             Map.entry("delta.generationExpression", "generated value"),
             Map.entry("delta.identity.start", "identity"),
@@ -34,7 +32,7 @@ final class ColumnRules {
             }
         }
         String declared = metadata.path("__CHAR_VARCHAR_TYPE_STRING").asText();
-        if (PADDED.matcher(declared).find()) {
+        if (CharPadding.isDeclared(column)) {
             throw badRequest("The column '" + column.name() + "' is of type " + declared + ", whose padding Spark"
                     + " ignores in comparisons and Ledgerline does not, so conditions would miss rows. Copy the rows to"
                     + " a table in which the column is a STRING without the padding (RTRIM).");

@@ -41,7 +41,7 @@ public final class Optimize {
             throw LedgerlineException.badRequest("The target size must be at least one byte.");
         }
         TableInfo read = named.describe();
-        TableClient table = named.withId(read.id()).withDeletionVectors();
+        TableClient table = named.withId(read.id()).withDeletionVectors().withCharPadding();
         Optimize run = new Optimize();
         for (int fruitless = 0; ; read = table.describe()) {
             long packed = run.done.packedFiles();

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
@@ -27,6 +28,8 @@ public final class Rewrites {
         TableInfo info = client.table(name).describe();
         table = client.table(name).withId(info.id()).withDeletionVectors();
         definition = info.definition();
+        // Such a change may plan no file, and so would never be refused by the coordinator.
+        CharPadding.requireRemoved(definition);
         driver = new MergeDriver(client, table, info, options);
     }
 

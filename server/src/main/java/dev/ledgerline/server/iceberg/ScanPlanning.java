@@ -10,6 +10,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
@@ -90,6 +91,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             At loaded = remembered.orElse(name.at());
             HandleGuard guard = LoadedVersion.guardOf(exchange, request.hasNonNull("snapshot-id"));
             List<PlanTask> pages = table.reading(snapshotOf(request, loaded, OwnSnapshot.of(exchange)), view -> {
+                CharPadding.requireRemoved(view.definition());
                 if (request.hasNonNull("snapshot-id")
                         && view.definition().schemaId() < newest.definition().schemaId()) {
                     requireOwnColumns(new EarlierColumns(table, table.describe(loaded), view), reader, filter);

@@ -2,6 +2,8 @@ package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.Sender;
+import dev.ledgerline.api.schema.CharPadding;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.server.http.Exchange;
 import java.util.stream.Stream;
 
@@ -11,6 +13,12 @@ final class ClientFeatures {
 
     static boolean knowsVectors(Exchange exchange) {
         return knows(exchange, DeletionVector.FEATURE);
+    }
+
+    static void requireNoUnknownPadding(Exchange exchange, TableDefinition table) {
+        if (!knows(exchange, CharPadding.FEATURE)) {
+            CharPadding.requireRemoved(table);
+        }
     }
 
     static boolean knows(Exchange exchange, String feature) {

@@ -69,6 +69,7 @@ final class PlanReply {
                         PlanFormat.arrow(view.definition(), view.version(), chosen, view.imported());
                     default -> PlanFormat.jsonLines(view.definition(), view.version(), chosen, view.imported());
                 };
+        ClientFeatures.requireNoUnknownPadding(exchange, view.definition());
         boolean knowsVectors = ClientFeatures.knowsVectors(exchange);
         if (!knowsVectors && view.definition().writesDeletionVectors()) {
             throw DeletionVector.unknownToReader();

@@ -114,12 +114,14 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
             ListingReply.send(
                     exchange,
                     MediaTypes.JSON,
-                    reader -> reader.accept(table.reading(at, view -> split(table, view, request.where(), size))));
+                    reader -> reader.accept(
+                            table.reading(at, view -> split(exchange, table, view, request.where(), size))));
         });
     }
 
     /** A {@link SplitPlan}. */
-    private Listing.Source split(Table table, View view, @Nullable String sql, int filesPerSplit) {
+    private Listing.Source split(Exchange exchange, Table table, View view, @Nullable String sql, int filesPerSplit) {
+        ClientFeatures.requireNoUnknownPadding(exchange, view.definition());
         Splits splits;
         try (HeldCondition where = planner().parse(sql, view.definition());
                 NarrowedFiles narrowed = table.keySets().narrow(view.files(), where.condition())) {

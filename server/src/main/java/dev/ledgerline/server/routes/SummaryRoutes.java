@@ -24,11 +24,12 @@ record SummaryRoutes(Tables tables, Admission lanes) {
     private void summary(Exchange exchange) {
         exchange.runWithJson(lanes.heavy(), SummaryRequest.class, request -> {
             Table table = tables.open(exchange);
-            exchange.sendJson(200, table.reading(request.at(), view -> summary(table, view, request)));
+            exchange.sendJson(200, table.reading(request.at(), view -> summary(exchange, table, view, request)));
         });
     }
 
-    private Summary summary(Table table, View view, SummaryRequest request) {
+    private Summary summary(Exchange exchange, Table table, View view, SummaryRequest request) {
+        ClientFeatures.requireNoUnknownPadding(exchange, view.definition());
         Planner planner = tables.ledger().planner();
         try (HeldCondition where = planner.parse(request.where(), view.definition());
                 NarrowedFiles narrowed = table.keySets().narrow(view.files(), where.condition())) {
