@@ -1,5 +1,7 @@
 package dev.ledgerline.core.commit;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
@@ -22,31 +24,17 @@ import org.jspecify.annotations.Nullable;
  * A change on its way to the sequencer.
  *
  * @param key the hash of the idempotency key, which every commit has by now
- * @param alteration a change of the table's definition that comes with it
- * @param restoredVersion the version that it brings back
- * @param merge the merge that it ends
- * @param imported whether it comes from an import, which may remove paths that are not live, to keep the removal records of another log
- * @param schemaId that of the columns that its actions were read by, if the table may have had others by then
- * @param checkedSlot as of which it was too young for its key to have been forgotten
- * @param stock if one of Iceberg's writers sent it
  * @param sent null without a client's key
- * @param handedIn the ids that its inline runs had in a client's handle
+ * @param checkedSlot as of which it was too young for its key to have been forgotten
  */
 public record CommitRequest(
         String tableId,
         Change change,
         CommitOptions options,
         String key,
-        @Nullable TableChange alteration,
-        @Nullable Long restoredVersion,
-        @Nullable RunId merge,
-        boolean imported,
-        @Nullable Integer schemaId,
-        @Nullable Long checkedSlot,
-        @Nullable StockAppend stock,
+        Write write,
         @Nullable Sent sent,
-        @Nullable Objection objection,
-        @Nullable List<RunId> handedIn) {
+        @Nullable Long checkedSlot) {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final Pattern FINGERPRINT = Pattern.compile("\\p{Graph}{1,64}");
 
@@ -74,20 +62,17 @@ public record CommitRequest(
                     "A commit's where and isolation describe a read, so give its readVersion too.");
         }
         return new CommitRequest(
-                tableId,
-                change,
-                options,
-                keyOf(options, platform),
-                null,
-                null,
-                null,
-                false,
-                null,
-                null,
-                null,
-                null,
-                null,
-                null);
+                tableId, change, options, keyOf(options, platform), new Write.Handle(null), null, null);
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static CommitRequest from(CommitMessage message) {
+        return message.toRequest();
+    }
+
+    @JsonValue
+    CommitMessage toMessage() {
+        return CommitMessage.of(this);
     }
 
     public static String keyOf(CommitOptions options, Platform platform) {
@@ -95,21 +80,7 @@ public record CommitRequest(
     }
 
     public static CommitRequest ofMerge(String tableId, Change change, CommitOptions options, RunId merge) {
-        return new CommitRequest(
-                tableId,
-                change,
-                options,
-                keyOfMerge(merge),
-                null,
-                null,
-                merge,
-                false,
-                null,
-                null,
-                null,
-                null,
-                null,
-                null);
+        return new CommitRequest(tableId, change, options, keyOfMerge(merge), new Write.Merge(merge), null, null);
     }
 
     public static String keyOfMerge(RunId merge) {
@@ -127,61 +98,23 @@ public record CommitRequest(
     }
 
     public CommitRequest checkedAt(long slot) {
-        return new CommitRequest(
-                tableId,
-                change,
-                options,
-                key,
-                alteration,
-                restoredVersion,
-                merge,
-                imported,
-                schemaId,
-                slot,
-                stock,
-                sent,
-                objection,
-                handedIn);
+        return new CommitRequest(tableId, change, options, key, write, sent, slot);
     }
 
     public CommitRequest sentAs(Sent how) {
         return options.idempotencyKey() == null
                 ? this
-                : new CommitRequest(
-                        tableId,
-                        change,
-                        options,
-                        key,
-                        alteration,
-                        restoredVersion,
-                        merge,
-                        imported,
-                        schemaId,
-                        checkedSlot,
-                        stock,
-                        how,
-                        objection,
-                        handedIn);
+                : new CommitRequest(tableId, change, options, key, write, how, checkedSlot);
+    }
+
+    private CommitRequest as(Write kind, Change actions) {
+        return new CommitRequest(tableId, actions, options, key, kind, sent, null);
     }
 
     /** For a change that {@link Handles#accept} has made of {@code handle}. */
     public CommitRequest fromHandle(Change handle) {
         List<RunId> inline = handle.inlineIds();
-        return new CommitRequest(
-                tableId,
-                change,
-                options,
-                key,
-                null,
-                null,
-                null,
-                false,
-                null,
-                null,
-                null,
-                sent,
-                null,
-                inline.isEmpty() ? null : inline);
+        return as(new Write.Handle(inline.isEmpty() ? null : inline), change);
     }
 
     /** The same without its actions. It gets {@code refusal}, unless it is a repeat. */
@@ -195,51 +128,41 @@ public record CommitRequest(
     }
 
     boolean isRestore() {
-        return restoredVersion != null || (objection != null && objection.isToRestore());
+        return write instanceof Write.Restore
+                || (write instanceof Write.Objected objected
+                        && objected.objection().isToRestore());
     }
 
     private CommitRequest objecting(LedgerlineException refusal, boolean isToRestore) {
-        Change nothing = new Change(List.of(), List.of(), false, change.digest());
         Objection reason = new Objection(refusal.code(), refusal.detail(), isToRestore);
-        return new CommitRequest(
-                tableId, nothing, options, key, null, null, merge, false, schemaId, null, null, sent, reason, null);
+        return as(
+                new Write.Objected(reason, write.merge(), write.schemaId()),
+                new Change(List.of(), List.of(), false, change.digest()));
     }
 
     public CommitRequest fromStockWriter(StockAppend append) {
         requireShort(
                 "name of the stream",
                 append.progress() == null ? null : append.progress().app());
-        return new CommitRequest(
-                tableId, change, options, key, null, null, null, false, null, null, append, null, null, null);
+        return as(new Write.Stock(append), change);
     }
 
     public CommitRequest importing() {
-        return new CommitRequest(
-                tableId, change, options, key, alteration, null, null, true, null, null, null, null, null, null);
+        return as(new Write.Import(write.alteration()), change);
     }
 
     public CommitRequest readBySchema(int id) {
-        return new CommitRequest(
-                tableId, change, options, key, null, null, null, false, id, null, null, sent, null, null);
+        return as(new Write.Lines(id), change);
     }
 
     public CommitRequest altering(TableChange how) {
-        Change nothing = new Change(
-                List.of(), List.of(), false, digestOf(new String(Json.toBytes(how), StandardCharsets.UTF_8)));
-        return new CommitRequest(
-                tableId, nothing, options, key, how, null, null, false, null, null, null, null, null, null);
+        long digest = digestOf(new String(Json.toBytes(how), StandardCharsets.UTF_8));
+        return as(new Write.Alter(how), new Change(List.of(), List.of(), false, digest));
     }
 
     /** The sequencer works the actions out, and a repeat would have others, so the digest is of the version. */
     public CommitRequest restoring(long version) {
-        Change actions = new Change(List.of(), List.of(), true, digestOf("restore " + version));
-        return new CommitRequest(
-                tableId, actions, options, key, null, version, null, false, null, null, null, null, null, null);
-    }
-
-    /** Whether a coordinator made its runs for this request, so that no other commit can have them. */
-    boolean isFromLines() {
-        return schemaId != null;
+        return as(new Write.Restore(version), new Change(List.of(), List.of(), true, digestOf("restore " + version)));
     }
 
     boolean isFor(TableState state) {
@@ -275,23 +198,12 @@ public record CommitRequest(
         }
     }
 
-    CommitKind kind() {
-        if (imported) {
-            return CommitKind.IMPORT;
-        } else if (alteration != null) {
-            return CommitKind.ALTER;
-        } else if (restoredVersion != null) {
-            return CommitKind.RESTORE;
-        }
-        return merge == null ? CommitKind.COMMIT : CommitKind.MERGE;
-    }
-
     /** What the history calls it. */
     String operation(boolean hasVectors) {
         if (options.operation() != null) {
             return options.operation();
-        } else if (kind() != CommitKind.COMMIT) {
-            return kind().toString();
+        } else if (write.kind() != CommitKind.COMMIT) {
+            return write.kind().toString();
         }
         return change.removes().isEmpty() && !hasVectors ? "append" : "commit";
     }

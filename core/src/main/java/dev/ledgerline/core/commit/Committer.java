@@ -85,10 +85,10 @@ public final class Committer {
     /** Like {@link #commit}, but leaves the wait for the log to the caller. */
     public Pending<CommitResult> begin(
             CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
-        if (request.restoredVersion() != null) {
+        if (request.write() instanceof Write.Restore restore) {
             checkpointer.relieve(0);
             try {
-                return Pending.done(new Restore(table, gate, request, request.restoredVersion()).run());
+                return Pending.done(new Restore(table, gate, request, restore.version()).run());
             } finally {
                 requiredFiles.forgetSample();
             }
@@ -110,6 +110,7 @@ public final class Committer {
         private final CommitRequest request;
         private final Change change;
         private final long inlineBytes;
+        private final @Nullable List<RunId> inlineIds;
         private final CommitOptions options;
         private final WriteOutcome outcome;
         private final Resolution resolution;
@@ -136,6 +137,7 @@ public final class Committer {
             this.request = request;
             this.change = request.change();
             this.inlineBytes = change.inlineBytes();
+            this.inlineIds = request.write() instanceof Write.Handle handle ? handle.inlineIds() : null;
             this.options = request.options();
             this.outcome = new WriteOutcome(table, request);
             this.resolution = new Resolution(table.storage(), change);
@@ -144,10 +146,10 @@ public final class Committer {
             this.replacements = new Replacements(table.storage(), request, resolution);
             this.revivals = new Revivals(table.storage(), change.adds(), resolution.adds());
             this.emptyFiles = new EmptyFiles(table.storage(), change, resolution.removes());
-            this.expiry = new Expiry(table.versions(), request.alteration());
-            this.tagging = Tagging.of(request.alteration());
+            this.expiry = new Expiry(table.versions(), request.write().alteration());
+            this.tagging = Tagging.of(request.write().alteration());
             // A merge marked its runs as they were handed in, and commits once.
-            this.singleUse = new SingleUse(table, request.merge() == null ? change : Change.EMPTY, request.handedIn());
+            this.singleUse = new SingleUse(table, request.write().merge() == null ? change : Change.EMPTY, inlineIds);
             this.readCheck = readCheck;
         }
 
@@ -182,7 +184,7 @@ public final class Committer {
 
         @Override
         public void prepare(TableState recent) {
-            if (outcome.isDecidedIn(recent) || isStale(recent) || request.objection() != null) {
+            if (outcome.isDecidedIn(recent) || isStale(recent) || request.write() instanceof Write.Objected) {
                 return;
             }
             outcome.noteNewIn(recent);
@@ -225,7 +227,9 @@ public final class Committer {
         /** Begins the look, once. A coordinator has just opened the files of a stock writer. */
         private RequiredFiles.Look lookForFiles(TableState state) {
             if (look == null) {
-                look = request.stock() == null ? requiredFiles.begin(change, state) : RequiredFiles.Look.NONE;
+                look = request.write() instanceof Write.Stock
+                        ? RequiredFiles.Look.NONE
+                        : requiredFiles.begin(change, state);
             }
             return look;
         }
@@ -286,7 +290,7 @@ public final class Committer {
                     && (readCheck == null
                             || (readCheck.versionsBehind(draft) <= QUICK_VERSIONS && !readCheck.hasLongJoinLeft(draft)))
                     && (isStale(draft) || replacements.isPreparedFor(draft));
-            return quick || outcome.isDecidedIn(draft) || request.objection() != null;
+            return quick || outcome.isDecidedIn(draft) || request.write() instanceof Write.Objected;
         }
 
         @Override
@@ -300,7 +304,7 @@ public final class Committer {
         }
 
         private List<Entry> decideAnew(TableState draft, long timeMillis) {
-            StockAppend stock = request.stock();
+            StockAppend stock = request.write() instanceof Write.Stock write ? write.append() : null;
             Entry.Epoch epoch = stock == null ? epoch() : stock.epoch(draft.version() + 1, timeMillis);
             boolean isRepeat = stock == null
                     ? epoch != null && isRepeat(epoch, draft)
@@ -327,12 +331,12 @@ public final class Committer {
                     request.key(),
                     options.readVersion() != null,
                     altered(draft),
-                    request.merge(),
+                    request.write().merge(),
                     epoch == null ? null : epoch.by(options.sender().token()),
                     StockAppend.makeRoomFor(epoch, draft),
                     joined.vectors(),
                     options.mergeKey(),
-                    request.kind(),
+                    request.write().kind(),
                     revived == null
                             ? null
                             : new Entry.Effect(
@@ -342,7 +346,7 @@ public final class Committer {
             if (replacements.addsHaveChecksums()) {
                 return draft.features().announcedWithChecksums(List.of(commit));
             }
-            return request.alteration() == null
+            return request.write().alteration() == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
                             .flatMap(List::stream)
@@ -351,12 +355,12 @@ public final class Committer {
 
         /** The ids of a handle's runs that {@code committed} does not show, since they were inline or have been amended. */
         private @Nullable List<RunId> handedIn(Change committed) {
-            if (request.isFromLines() || request.merge() != null) {
-                return request.handedIn();
+            if (request.write() instanceof Write.Lines || request.write().merge() != null) {
+                return inlineIds;
             }
             Set<RunId> kept = committed.adds().stream().map(RunRef::id).collect(Collectors.toSet());
             List<RunId> ids = Stream.concat(
-                            Stream.ofNullable(request.handedIn()).flatMap(List::stream),
+                            Stream.ofNullable(inlineIds).flatMap(List::stream),
                             change.adds().stream()
                                     .filter(run -> !run.isInline() && !kept.contains(run.id()))
                                     .map(RunRef::id))
@@ -409,16 +413,18 @@ public final class Committer {
         }
 
         private void requireAdmissible(TableState draft) {
-            if (request.objection() != null) {
-                throw request.objection().at(draft);
+            if (request.write() instanceof Write.Objected objected) {
+                throw objected.objection().at(draft);
             }
             request.requireNext(draft);
             requireKnownColumns(draft);
-            if (request.stock() != null) {
-                request.stock().requireAdmissible(draft, liveAdds(draft));
+            if (request.write() instanceof Write.Stock stock) {
+                stock.append().requireAdmissible(draft, liveAdds(draft));
             }
-            if (request.merge() != null && draft.merge(request.merge()).isEmpty()) {
-                throw LedgerlineException.notFound("Merge " + request.merge() + " was abandoned or has expired.");
+            if (request.write().merge() != null
+                    && draft.merge(request.write().merge()).isEmpty()) {
+                throw LedgerlineException.notFound(
+                        "Merge " + request.write().merge() + " was abandoned or has expired.");
             }
             change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
@@ -459,7 +465,7 @@ public final class Committer {
                     readCheck.requireTablesIsolation(draft);
                 }
             }
-            if (!request.imported()) {
+            if (!(request.write() instanceof Write.Import)) {
                 resolution.requireRemovesLive(draft.files(), draft.version());
             }
         }
@@ -480,14 +486,14 @@ public final class Committer {
             if (schema == null
                     && draft.definition().revision() > 0
                     && !change.adds().isEmpty()
-                    && request.stock() == null
-                    && request.merge() == null) {
+                    && !(request.write() instanceof Write.Stock)
+                    && request.write().merge() == null) {
                 ActionSchema.of(draft.definition()).requirePlainNames();
             }
         }
 
         private void requireUnused(TableState draft) {
-            if (!request.isFromLines()
+            if (!(request.write() instanceof Write.Lines)
                     && change.runs().anyMatch(run -> draft.layout().holds(run.id()))) {
                 throw SingleUse.used();
             }
@@ -512,7 +518,7 @@ public final class Committer {
         }
 
         private @Nullable TableDefinition altered(TableState draft) {
-            TableChange how = request.alteration();
+            TableChange how = request.write().alteration();
             if (how == null) {
                 return null;
             }

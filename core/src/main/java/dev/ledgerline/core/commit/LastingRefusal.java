@@ -61,38 +61,42 @@ final class LastingRefusal {
 
     LastingRefusal(Storage storage, CommitRequest request) {
         // A merge has a key of its own, and can stay open for longer than keys are kept.
-        this.isMerge = request.merge() != null;
+        this.isMerge = request.write().merge() != null;
         this.isKeylessMerge = isMerge && request.options().idempotencyKey() == null;
         boolean mayHaveCopies = request.options().idempotencyKey() != null || request.checkedSlot() != null;
-        boolean keyed = isMerge || (mayHaveCopies && request.objection() == null);
+        boolean keyed = isMerge || (mayHaveCopies && !(request.write() instanceof Write.Objected));
         Sent sent = request.sent();
         this.isUndated = sent != null && sent.isUndated();
-        this.keepsEveryCause =
-                sent != null && !request.imported() && (request.isRestore() || request.alteration() != null);
+        this.keepsEveryCause = sent != null
+                && !(request.write() instanceof Write.Import)
+                && (request.isRestore() || request.write().alteration() != null);
         Long text = sent != null && ((keyed && isUndated) || request.isRestore()) ? sent.text() : null;
-        this.key = keyed ? keyOf(request, request.restoredVersion(), "") : "";
-        long firstSlot = request.merge() == null ? 0 : request.merge().bornSlot();
+        Long restored = request.write() instanceof Write.Restore restore ? restore.version() : null;
+        this.key = keyed ? keyOf(request, restored, "") : "";
+        long firstSlot =
+                request.write().merge() == null ? 0 : request.write().merge().bornSlot();
         // Logs of format 4 may also keep an undated request's first receipt for good, and have no second.
         boolean mayLast = isMerge || isUndated;
         this.search = keyed ? new KeySearch(storage, key, mayLast ? key : null, firstSlot) : null;
         this.textKey = text == null ? "" : KeySearch.hash(LastingKeys.keyOf(keyOf(request, null, ""), text));
         this.ofText = text == null ? null : new KeySearch(storage, textKey, isUndated ? textKey : null, 0);
-        boolean hasActions = sent != null && sent.text() != null && !keepsEveryCause && !request.imported();
+        boolean hasActions =
+                sent != null && sent.text() != null && !keepsEveryCause && !(request.write() instanceof Write.Import);
         this.copyKey = hasActions ? keyOfCopy(request, Objects.requireNonNull(sent)) : "";
         this.ofCopy = hasActions ? new KeySearch(storage, copyKey, isUndated ? copyKey : null, 0) : null;
         this.ofFormatThree = keyed && request.options().sender().onlyAppends()
-                ? new KeySearch(storage, keyOf(request, request.restoredVersion(), " append"))
+                ? new KeySearch(storage, keyOf(request, restored, " append"))
                 : null;
     }
 
     private static String keyOf(CommitRequest request, @Nullable Long restoredVersion, String role) {
-        if (request.stock() != null) {
+        if (request.write() instanceof Write.Stock stock) {
             // One copy may have found its files and another not.
             return KeySearch.hash(
-                    "refused:" + request.key() + " " + request.stock().baseVersion());
+                    "refused:" + request.key() + " " + stock.append().baseVersion());
         }
         CommitOptions options = request.options();
-        if (request.merge() != null) {
+        if (request.write().merge() != null) {
             return KeySearch.hash("refused:"
                     + Arrays.asList(
                             request.key(),
@@ -107,7 +111,7 @@ final class LastingRefusal {
                 request.change().addCount(),
                 request.change().removeCount(),
                 restoredVersion,
-                request.alteration(),
+                request.write().alteration(),
                 options.version(),
                 options.readVersion(),
                 options.where(),

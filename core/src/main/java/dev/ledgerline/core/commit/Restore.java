@@ -211,7 +211,7 @@ final class Restore implements Proposal {
                 epochs.equals(draft.epochs()) ? null : epochs,
                 null,
                 null,
-                request.kind(),
+                request.write().kind(),
                 new Entry.Effect(revived, 0, 0, 0),
                 request.sent(),
                 null);

@@ -111,8 +111,8 @@ public final class WriteOutcome {
                             + " This one wrote nothing. If it is new, send it with the " + Position.HEADER
                             + " of any reply.");
         }
-        if (request.schemaId() != null
-                && request.schemaId() != draft.definition().schemaId()) {
+        if (request.write().schemaId() != null
+                && request.write().schemaId() != draft.definition().schemaId()) {
             // No outcome yet: the sender reads the actions again.
             throw LedgerlineException.conflict(OTHER_COLUMNS, draft.version());
         }
@@ -137,7 +137,7 @@ public final class WriteOutcome {
     }
 
     private CommitResult answerFrom(Receipt earlier) {
-        if (request.stock() != null || request.merge() != null) {
+        if (request.write() instanceof Write.Stock || request.write().merge() != null) {
             // Its manifests or results may be gone by now, so a repeat is known by its key alone.
             return earlier.answer();
         }
@@ -149,7 +149,7 @@ public final class WriteOutcome {
         String used = KEY_USED + earlier.version();
         // With a schemaId, the sender first reads the actions again, by the columns of that version.
         if (sent == null
-                || request.schemaId() != null
+                || request.write().schemaId() != null
                 || sent.surelyDiffersFrom(earlier.outcome().sent())) {
             throw LedgerlineException.badRequest(
                     used + ", with other actions. Nothing was written. Give each commit a key of its own.");

@@ -15,6 +15,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.commit.CommitRequest;
 import dev.ledgerline.core.commit.Handles;
 import dev.ledgerline.core.commit.StockAppend;
+import dev.ledgerline.core.commit.Write;
 import dev.ledgerline.core.commit.WriteOutcome;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Sent;
@@ -241,7 +242,7 @@ final class Commits {
         try {
             misplaced.requireNone(change, pin.isGiven());
         } catch (LedgerlineException e) {
-            if (commit.stock() != null) {
+            if (commit.write() instanceof Write.Stock) {
                 throw e;
             }
             return Pending.done(resultOf(commit.objecting(requireObjection(e, commit.options()))));
