@@ -18,6 +18,9 @@
   <modules>
     <module>api</module>
     <module>client</module>
+    <module>storage</module>
+    <module>format</module>
+    <module>planner</module>
     <module>core</module>
     <module>parquet</module>
     <module>s3</module>
@@ -36,6 +39,7 @@
   </modules>
 
   <properties>
+    <arrow.version>19.0.0</arrow.version>
     <aws.version>2.59.7</aws.version>
     <httpcore.version>5.4.4</httpcore.version>
     <maven.compiler.release>17</maven.compiler.release>

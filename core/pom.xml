@@ -7,46 +7,13 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>ledgerline-core</artifactId>
-  <description>The table log and planner, as a library</description>
-
-  <properties>
-    <arrow.version>19.0.0</arrow.version>
-  </properties>
+  <description>The table log, its writes and its upkeep, as a library</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.ledgerline</groupId>
-      <artifactId>ledgerline-api</artifactId>
+      <artifactId>ledgerline-planner</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-cbor</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-27</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-      <version>3.2.4</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.jsqlparser</groupId>
-      <artifactId>jsqlparser</artifactId>
-      <version>5.4</version>
-    </dependency>
-    <!-- Only the message definitions: plans are written from the heap, with no Arrow allocator. -->
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>arrow-format</artifactId>
-      <version>${arrow.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.arrow</groupId>
@@ -59,10 +26,6 @@
       <artifactId>arrow-memory-unsafe</artifactId>
       <version>${arrow.version}</version>
       <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -84,6 +47,27 @@
     <dependency>
       <groupId>dev.ledgerline</groupId>
       <artifactId>ledgerline-api</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-storage</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-format</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-planner</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -12,8 +12,13 @@
   <dependencies>
     <dependency>
       <groupId>dev.ledgerline</groupId>
-      <artifactId>ledgerline-core</artifactId>
+      <artifactId>ledgerline-format</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>${arrow.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.parquet</groupId>

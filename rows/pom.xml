@@ -54,6 +54,13 @@
     </dependency>
     <dependency>
       <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-storage</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
       <artifactId>ledgerline-core</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -24,8 +24,14 @@
   <dependencies>
     <dependency>
       <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
       <artifactId>ledgerline-core</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
@@ -109,6 +115,13 @@
       <artifactId>apache5-client</artifactId>
     </dependency>
 
+    <dependency>
+      <groupId>dev.ledgerline</groupId>
+      <artifactId>ledgerline-storage</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>dev.ledgerline</groupId>
       <artifactId>ledgerline-core</artifactId>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.ledgerline</groupId>
-      <artifactId>ledgerline-core</artifactId>
+      <artifactId>ledgerline-format</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -121,10 +121,9 @@
                   <!-- Spark's own are used: a native library cannot be renamed, and logs should be Spark's. -->
                   <exclude>com.github.luben:zstd-jni</exclude>
                   <exclude>org.slf4j:*</exclude>
-                  <!-- Only coordinators parse conditions and write Arrow. -->
+                  <!-- Spark has Arrow too. -->
                   <exclude>org.apache.arrow:*</exclude>
                   <exclude>com.google.flatbuffers:*</exclude>
-                  <exclude>com.github.jsqlparser:*</exclude>
                   <exclude>org.jspecify:*</exclude>
                   <exclude>com.google.errorprone:*</exclude>
                 </excludes>

@@ -3,10 +3,10 @@ package dev.ledgerline.cli;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.JobHandler;
-import dev.ledgerline.core.compaction.CompactionJob;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.upkeep.compaction.CompactionJob;
 
 /** Merges runs for a coordinator. */
 public final class CompactionHandler extends JobHandler<CompactionJob.Input, RunRef> {

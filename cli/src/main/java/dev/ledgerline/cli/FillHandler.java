@@ -3,8 +3,8 @@ package dev.ledgerline.cli;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.JobHandler;
-import dev.ledgerline.core.fill.FillJob;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.upkeep.fill.FillJob;
 import dev.ledgerline.parquet.StoredKeys;
 
 /** Reads the keys of files that came without. */

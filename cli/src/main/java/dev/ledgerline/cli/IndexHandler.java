@@ -3,8 +3,8 @@ package dev.ledgerline.cli;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.JobHandler;
-import dev.ledgerline.core.indexing.IndexJob;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.upkeep.indexing.IndexJob;
 
 /** Builds indexes for a coordinator. */
 public final class IndexHandler extends JobHandler<IndexJob, IndexJob.Built> {

@@ -6,9 +6,9 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.job.JobKind;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.upkeep.job.JobKind;
 import java.util.Objects;
 
 /** Does one kind of background job for a coordinator, straight from the store and back into it. */

@@ -4,7 +4,6 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -17,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-    /** From the bottom. */
+    /** From the bottom. The modules storage, format and planner end with cache, envelope and plan. */
     private static final List<String> LAYERS = List.of(
             "runtime",
             "memory",
@@ -26,41 +25,48 @@ class ArchitectureTest {
             "disk",
             "cache",
             "keys",
+            "run.codec",
+            "run.lookup",
             "run",
+            "run.merge",
             "action",
+            "staging",
             "sort",
+            "envelope",
             "condition",
             "interval",
             "index",
-            "envelope",
+            "plan.encode",
             "plan",
             "catalog",
-            "members",
-            "snapshot",
+            "cluster.members",
+            "log.snapshot",
             "keyset",
             "log",
-            "state",
-            "replay",
+            "log.state",
+            "log.replay",
+            "proof",
             "sequence",
-            "job",
-            "indexing",
-            "checkpoint",
-            "compaction",
-            "fill",
-            "pack",
-            "cleanup",
-            "commit",
-            "merge",
+            "upkeep.job",
+            "upkeep.indexing",
+            "upkeep.checkpoint",
+            "upkeep.compaction",
+            "upkeep.fill",
+            "upkeep.pack",
+            "upkeep.cleanup",
+            "write.commit",
+            "write.merge",
             "legacy",
             "cluster",
-            "vacuum",
+            "upkeep.vacuum",
             "verify",
-            "prefetch",
+            "upkeep.prefetch",
             "table",
             "backup");
 
     private static final JavaClasses CORE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("dev.ledgerline.core");
 
     @Test
@@ -80,8 +86,13 @@ class ArchitectureTest {
     }
 
     @Test
-    void packagesFormNoCycle() {
-        slices().matching("dev.ledgerline.core.(*)..").should().beFreeOfCycles().check(CORE);
+    void everyPackageIsALayer() {
+        classes()
+                .that()
+                .doNotHaveSimpleName("package-info")
+                .should()
+                .resideInAnyPackage(LAYERS.stream().map(ArchitectureTest::layer).toArray(String[]::new))
+                .check(CORE);
     }
 
     @Test
@@ -129,6 +140,6 @@ class ArchitectureTest {
     }
 
     private static String layer(String name) {
-        return "dev.ledgerline.core." + name + "..";
+        return "dev.ledgerline.core." + name;
     }
 }

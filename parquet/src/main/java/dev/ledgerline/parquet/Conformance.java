@@ -6,7 +6,7 @@ import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.Rounding;
 import dev.ledgerline.core.action.ValueCodec;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

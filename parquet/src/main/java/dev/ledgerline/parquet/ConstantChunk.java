@@ -2,7 +2,7 @@ package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.parquet.Pages.Page;
 import java.io.IOException;

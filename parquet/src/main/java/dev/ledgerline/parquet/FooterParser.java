@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType.Primitive;
-import dev.ledgerline.core.run.LittleEndian;
+import dev.ledgerline.core.run.codec.LittleEndian;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;

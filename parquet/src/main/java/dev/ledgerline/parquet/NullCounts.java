@@ -4,7 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.run.Kind;
+import dev.ledgerline.core.run.codec.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

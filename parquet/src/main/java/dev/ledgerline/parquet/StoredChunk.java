@@ -2,11 +2,11 @@ package dev.ledgerline.parquet;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import dev.ledgerline.core.run.BytesVector;
-import dev.ledgerline.core.run.DoubleVector;
-import dev.ledgerline.core.run.Int128Vector;
-import dev.ledgerline.core.run.LongVector;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.BytesVector;
+import dev.ledgerline.core.run.codec.DoubleVector;
+import dev.ledgerline.core.run.codec.Int128Vector;
+import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.Vector;
 import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

@@ -5,7 +5,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.fill.KeyReader;
+import dev.ledgerline.core.run.KeyReader;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.Map;

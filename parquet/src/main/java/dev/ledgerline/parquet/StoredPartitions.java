@@ -2,8 +2,8 @@ package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.run.DoubleVector;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.DoubleVector;
+import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.parquet.Hazard.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;

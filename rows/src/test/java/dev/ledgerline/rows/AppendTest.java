@@ -13,7 +13,7 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.core.staging.WriteNotes;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.append.AppendReport;
 import dev.ledgerline.rows.data.LocalFile;

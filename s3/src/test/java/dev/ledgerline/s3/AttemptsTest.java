@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.table.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,8 +5,8 @@ import static dev.ledgerline.s3.FaultyRelay.answer;
 import static dev.ledgerline.s3.FaultyRelay.error;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.table.ManualClock;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.snapshot.DeadRows;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.snapshot.DeadRows;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.table.ManualClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.ledgerline.server;
 
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.cluster.members.Members;
+import dev.ledgerline.core.cluster.members.Shares;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.members.Members;
-import dev.ledgerline.core.members.Shares;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.table.Ledger;

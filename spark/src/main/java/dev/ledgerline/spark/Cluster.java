@@ -8,10 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** How the driver and executors reach the coordinators. Each JVM keeps one client for each cluster. */
-record Cluster(String urls, @Nullable String token) implements Serializable {
+public record Cluster(String urls, @Nullable String token) implements Serializable {
     private static final Map<Cluster, LedgerlineClient> CLIENTS = new ConcurrentHashMap<>();
 
-    LedgerlineClient client() {
+    public LedgerlineClient client() {
         return CLIENTS.computeIfAbsent(this, unused -> {
             ClientBuilder builder = LedgerlineClient.builder(urls);
             return (token == null ? builder : builder.token(token)).connect();

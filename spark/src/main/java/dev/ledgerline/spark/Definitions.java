@@ -10,6 +10,7 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.api.schema.UpkeepSettings;
+import dev.ledgerline.spark.transaction.RunningStatement;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructType;
 
 /** Translates what CREATE TABLE and ALTER TABLE state, and refuses by name what Ledgerline would not keep. */
-final class Definitions {
+public final class Definitions {
     private static final String RETENTION = "retention";
     private static final String CHECKPOINT_INTERVAL = "checkpointInterval";
     private static final String INDEX_COLUMNS = "indexColumns";
@@ -126,7 +127,7 @@ final class Definitions {
      * Refuses a replacement that defines another table, since all versions share their columns and partitioning. What it
      * leaves unstated stays as it is.
      */
-    static void requireSame(String name, TableDefinition table, TableInfo replacement) {
+    public static void requireSame(String name, TableDefinition table, TableInfo replacement) {
         TableDefinition stated = of(replacement);
         StructType columns = Schemas.toSpark(table.schema());
         StructType newColumns = Schemas.toSpark(stated.schema());

@@ -1,5 +1,6 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.spark.io.StoreFileSystem;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
@@ -7,7 +8,7 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 
 /** The settings under which Spark's code converts a table's values. A session's own never change a value. */
-final class FixedSettings {
+public final class FixedSettings {
     /** These only choose how fast files are read. */
     private static final List<String> HARMLESS = List.of(
             "spark.sql.codegen.maxFields",
@@ -45,14 +46,14 @@ final class FixedSettings {
         return settings;
     }
 
-    static SQLConf forReading(SQLConf session) {
+    public static SQLConf forReading(SQLConf session) {
         SQLConf settings = create();
         HARMLESS.forEach(key -> settings.setConfString(key, session.getConfString(key)));
         return settings;
     }
 
     /** What it takes to read a table's files. */
-    static Configuration hadoop(SparkSession spark) {
+    public static Configuration hadoop(SparkSession spark) {
         Configuration hadoop = spark.sessionState().newHadoopConf();
         hadoop.getValByRegex("^spark\\.sql\\.").keySet().forEach(hadoop::unset);
         NEEDED_IN_HADOOP.forEach(key -> hadoop.set(key, FIXED.getConfString(key)));
@@ -60,7 +61,7 @@ final class FixedSettings {
         return hadoop;
     }
 
-    static <T> T apply(Supplier<T> work) {
+    public static <T> T apply(Supplier<T> work) {
         return SQLConf.withExistingConf(FIXED, work::get);
     }
 }

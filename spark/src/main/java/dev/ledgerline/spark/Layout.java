@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasVectors whether those may have deletion vectors
  */
-record Layout(StructType schema, List<String> partitionBy, ChangedColumns changed, boolean hasVectors)
+public record Layout(StructType schema, List<String> partitionBy, ChangedColumns changed, boolean hasVectors)
         implements Serializable {
-    static Layout of(TableInfo table) {
+    public static Layout of(TableInfo table) {
         return new Layout(
                 Schemas.toSpark(table.schema()),
                 table.partitionBy(),
@@ -24,37 +24,36 @@ record Layout(StructType schema, List<String> partitionBy, ChangedColumns change
                 table.definition().mayHaveDeletionVectors());
     }
 
-    StructType partitionSchema() {
+    public StructType partitionSchema() {
         return Schemas.select(schema, partitionBy);
     }
 
-    StructType dataSchema() {
+    public StructType dataSchema() {
         return Schemas.without(schema, partitionBy);
     }
 
     /** The columns as Parquet files name them. */
-    StructType fileSchema() {
+    public StructType fileSchema() {
         return Schemas.physical(dataSchema(), schema);
     }
 
     /** New files hold their partition columns too, so that a reader which goes by position meets no gap. */
-    StructType writtenSchema() {
+    public StructType writtenSchema() {
         return Schemas.physical(schema, schema);
     }
 
-    boolean hasColumnMapping() {
+    public boolean hasColumnMapping() {
         return !org.apache.spark.sql.types.DataType.equalsIgnoreNullability(fileSchema(), dataSchema());
     }
 
     /** Whether there is such a column, and it is or holds a CHAR(n). */
-    boolean isPadded(String name) {
+    public boolean isPadded(String name) {
         return Stream.of(schema.fields())
                 .anyMatch(column -> column.name().equalsIgnoreCase(name) && Schemas.isPadded(column));
     }
 
     /** The type at a path through structs, or null if there is none. */
-    @Nullable
-    DataType typeAt(String[] path) {
+    public @Nullable DataType typeAt(String[] path) {
         DataType type = schema;
         for (String step : path) {
             if (!(type instanceof StructType struct)

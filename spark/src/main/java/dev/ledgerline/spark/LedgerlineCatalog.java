@@ -5,6 +5,13 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.spark.dml.Replanning;
+import dev.ledgerline.spark.rules.ResolveOverwrites;
+import dev.ledgerline.spark.transaction.Holds;
+import dev.ledgerline.spark.transaction.RunningStatement;
+import dev.ledgerline.spark.transaction.provenance.Provenance;
+import dev.ledgerline.spark.write.Filler;
+import dev.ledgerline.spark.write.Staged;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -58,7 +65,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     }
 
     /** Whether its name for this table means the very same, which another cluster's would not. */
-    boolean serves(TableRef table) {
+    public boolean serves(TableRef table) {
         if (cluster.equals(table.cluster())) {
             return true;
         }
@@ -71,7 +78,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         }
     }
 
-    boolean lists(String table) {
+    public boolean lists(String table) {
         return cluster.client().tables().contains(table);
     }
 
@@ -104,7 +111,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
         return loadHeld(table);
     }
 
-    Optional<LedgerlineTable> findToOverwrite(Identifier table) {
+    public Optional<LedgerlineTable> findToOverwrite(Identifier table) {
         try {
             return Optional.of(loadHeld(table));
         } catch (NoSuchTableException e) {

@@ -1,5 +1,14 @@
 package dev.ledgerline.spark;
 
+import dev.ledgerline.spark.rules.EmptyNamespaceParser;
+import dev.ledgerline.spark.rules.EvolvedSources;
+import dev.ledgerline.spark.rules.HiddenMergeKeys;
+import dev.ledgerline.spark.rules.PlanReplaceWhere;
+import dev.ledgerline.spark.rules.ResolveOverwrites;
+import dev.ledgerline.spark.rules.StatedOptions;
+import dev.ledgerline.spark.rules.TargetCopies;
+import dev.ledgerline.spark.rules.Variables;
+import dev.ledgerline.spark.rules.WithQueryOptions;
 import java.util.AbstractMap;
 import java.util.Collections;
 import java.util.List;

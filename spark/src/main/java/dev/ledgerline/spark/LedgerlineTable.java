@@ -5,6 +5,22 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.spark.dml.DeleteTarget;
+import dev.ledgerline.spark.dml.InsertOnlyMerge;
+import dev.ledgerline.spark.dml.Marking;
+import dev.ledgerline.spark.dml.Replanning;
+import dev.ledgerline.spark.dml.Rewrite;
+import dev.ledgerline.spark.scan.Conditions;
+import dev.ledgerline.spark.scan.FileColumns;
+import dev.ledgerline.spark.scan.PlanBuilder;
+import dev.ledgerline.spark.stream.MicroBatch;
+import dev.ledgerline.spark.transaction.Holds;
+import dev.ledgerline.spark.transaction.Read;
+import dev.ledgerline.spark.transaction.RunningStatement;
+import dev.ledgerline.spark.transaction.Transaction;
+import dev.ledgerline.spark.write.Commit;
+import dev.ledgerline.spark.write.Effect;
+import dev.ledgerline.spark.write.LedgerlineWrite;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +47,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
 /** A table at the version that was current when Spark loaded it, so all scans of one statement see the same files. */
-final class LedgerlineTable
+public final class LedgerlineTable
         implements SupportsRead, SupportsWrite, SupportsRowLevelOperations, SupportsDeleteV2, SupportsMetadataColumns {
 
     enum Purpose {
@@ -80,7 +96,7 @@ final class LedgerlineTable
     }
 
     /** The same columns over the files of another version. */
-    LedgerlineTable withFilesOf(long version) {
+    public LedgerlineTable withFilesOf(long version) {
         TableInfo other = ref.client().describe(At.version(version));
         if (other.definition().revision() != definition.revision()) {
             throw LedgerlineException.conflict(
@@ -91,28 +107,27 @@ final class LedgerlineTable
         return new LedgerlineTable(this, version, Layout.of(other), keys);
     }
 
-    /** The same without the files that a condition of {@link MergeKeys} rules out. */
-    LedgerlineTable withKeys(@Nullable String condition) {
+    /** The same without the files that a condition of {@code MergeKeys} rules out. */
+    public LedgerlineTable withKeys(@Nullable String condition) {
         return new LedgerlineTable(this, ref.version(), layoutInPlans, condition);
     }
 
-    @Nullable
-    String keys() {
+    public @Nullable String keys() {
         return keys;
     }
 
-    Optional<InsertOnlyMerge> insertOnlyMerge() {
+    public Optional<InsertOnlyMerge> insertOnlyMerge() {
         return Optional.ofNullable(insertOnlyMerge);
     }
 
     /** A statement's target equals a source that reads the same version. */
     @SuppressWarnings("ReferenceEquality")
-    boolean isItself(Object other) {
+    public boolean isItself(Object other) {
         return this == other;
     }
 
     /** The columns that a plan at its version may test. */
-    Layout layoutInPlans() {
+    public Layout layoutInPlans() {
         return layoutInPlans;
     }
 
@@ -123,37 +138,37 @@ final class LedgerlineTable
     }
 
     /** A program that names a version leaves out on purpose what had come since, but not what comes afterwards. */
-    TableRef asKnownToProgram() {
+    public TableRef asKnownToProgram() {
         return ref.at(Math.max(ref.version(), newestAtLoad));
     }
 
-    TableRef ref() {
+    public TableRef ref() {
         return ref;
     }
 
     /** Whether a statement has loaded it to write to it. */
-    boolean isTarget() {
+    public boolean isTarget() {
         return purpose == Purpose.WRITE;
     }
 
-    void markTarget() {
+    public void markTarget() {
         purpose = Purpose.WRITE;
     }
 
-    void markWritten() {
+    public void markWritten() {
         isWritten = true;
     }
 
     /** Whether the statement that loaded it has made a commit. */
-    boolean isWritten() {
+    public boolean isWritten() {
         return isWritten;
     }
 
-    TableDefinition definition() {
+    public TableDefinition definition() {
         return definition;
     }
 
-    Layout layout() {
+    public Layout layout() {
         return layout;
     }
 
@@ -206,7 +221,7 @@ final class LedgerlineTable
     }
 
     /** A column's name as Spark's expression factories parse it. */
-    static String quoted(String name) {
+    public static String quoted(String name) {
         return "`" + name.replace("`", "``") + "`";
     }
 

@@ -1,6 +1,7 @@
 package dev.ledgerline.spark;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.spark.stream.StreamOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,10 +15,10 @@ import scala.jdk.javaapi.CollectionConverters;
  * Refuses the options that would be ignored. Other formats have some that narrow a read or an overwrite, or make a
  * repeat harmless, and a job that went on without them would lose or double rows.
  */
-final class Options {
-    static final String REPLACE_WHERE = "replaceWhere";
-    static final String OVERWRITE_MODE = "partitionOverwriteMode";
-    static final String STATIC = "static";
+public final class Options {
+    public static final String REPLACE_WHERE = "replaceWhere";
+    public static final String OVERWRITE_MODE = "partitionOverwriteMode";
+    public static final String STATIC = "static";
     private static final String DYNAMIC = "dynamic";
 
     private static final String CHANGE_FEED = "readChangeFeed";
@@ -36,17 +37,17 @@ final class Options {
 
     private Options() {}
 
-    static CaseInsensitiveStringMap of(scala.collection.Map<String, String> options) {
+    public static CaseInsensitiveStringMap of(scala.collection.Map<String, String> options) {
         return new CaseInsensitiveStringMap(CollectionConverters.asJava(options));
     }
 
     /** SQL puts them on the table, and a frame's writer on the command. */
-    static CaseInsensitiveStringMap of(OverwriteByExpression command, DataSourceV2Relation target) {
+    public static CaseInsensitiveStringMap of(OverwriteByExpression command, DataSourceV2Relation target) {
         return command.writeOptions().isEmpty() ? target.options() : of(command.writeOptions());
     }
 
     /** The option goes before the session's setting. */
-    static boolean overwritesDynamically(CaseInsensitiveStringMap options) {
+    public static boolean overwritesDynamically(CaseInsensitiveStringMap options) {
         String mode = options.getOrDefault(
                 OVERWRITE_MODE, SQLConf.get().partitionOverwriteMode().toString());
         if (!mode.equalsIgnoreCase(STATIC) && !mode.equalsIgnoreCase(DYNAMIC)) {
@@ -56,7 +57,7 @@ final class Options {
         return mode.equalsIgnoreCase(DYNAMIC);
     }
 
-    static void requireForStaticOverwrite(CaseInsensitiveStringMap options) {
+    public static void requireForStaticOverwrite(CaseInsensitiveStringMap options) {
         if (options.containsKey(OVERWRITE_MODE) && overwritesDynamically(options)) {
             throw LedgerlineException.badRequest(
                     "This write replaces the whole table or the rows of a condition, and so"
@@ -66,11 +67,11 @@ final class Options {
         }
     }
 
-    static boolean overwritesSchema(CaseInsensitiveStringMap options) {
+    public static boolean overwritesSchema(CaseInsensitiveStringMap options) {
         return Boolean.parseBoolean(options.get("overwriteSchema"));
     }
 
-    static void requireForDynamicOverwrite(CaseInsensitiveStringMap options) {
+    public static void requireForDynamicOverwrite(CaseInsensitiveStringMap options) {
         if (overwritesSchema(options)) {
             throw LedgerlineException.badRequest("A dynamic overwrite keeps other partitions, and so cannot have the"
                     + " option overwriteSchema. Nothing was written. Leave it out, or give " + OVERWRITE_MODE
@@ -79,7 +80,7 @@ final class Options {
     }
 
     /** Spark itself turns the two options for time travel into the version that it loads. */
-    static void requireForRead(CaseInsensitiveStringMap options) {
+    public static void requireForRead(CaseInsensitiveStringMap options) {
         SQLConf settings = SQLConf.get();
         String version = settings.getConf(SQLConf.TIME_TRAVEL_VERSION_KEY());
         String timestamp = settings.getConf(SQLConf.TIME_TRAVEL_TIMESTAMP_KEY());
@@ -91,16 +92,16 @@ final class Options {
                         + " readStream follows later ones.");
     }
 
-    static boolean askForChanges(CaseInsensitiveStringMap options) {
+    public static boolean askForChanges(CaseInsensitiveStringMap options) {
         return Boolean.parseBoolean(options.get(CHANGE_FEED));
     }
 
     /** Spark hands none of a view's options to its tables, so only those pass that cannot change the rows. */
-    static void requireForView(CaseInsensitiveStringMap options, String view) {
+    public static void requireForView(CaseInsensitiveStringMap options, String view) {
         require(options, Stream.of(OF_SCANS, OF_SCHEMAS), "view", "Name the table itself in place of " + view + ".");
     }
 
-    static void requireForStreamingRead(CaseInsensitiveStringMap options) {
+    public static void requireForStreamingRead(CaseInsensitiveStringMap options) {
         require(
                 options,
                 Stream.of(StreamOptions.NAMES, OF_SCHEMAS),
@@ -108,7 +109,7 @@ final class Options {
                 "It has " + String.join(", ", StreamOptions.NAMES) + ".");
     }
 
-    static void requireForChanges(CaseInsensitiveStringMap options) {
+    public static void requireForChanges(CaseInsensitiveStringMap options) {
         require(
                 options,
                 Stream.of(OF_RANGES, OF_SCHEMAS, List.of(CHANGE_FEED)),
@@ -116,7 +117,7 @@ final class Options {
                 "It has " + String.join(", ", OF_RANGES) + ".");
     }
 
-    static void requireForStreamedChanges(CaseInsensitiveStringMap options) {
+    public static void requireForStreamedChanges(CaseInsensitiveStringMap options) {
         List<String> names =
                 List.of("startingVersion", "startingTimestamp", "maxFilesPerTrigger", "maxBytesPerTrigger");
         require(
@@ -127,7 +128,7 @@ final class Options {
     }
 
     /** Also for the scan of a statement's target, to which Spark gives the same options. */
-    static void requireForWrite(CaseInsensitiveStringMap options) {
+    public static void requireForWrite(CaseInsensitiveStringMap options) {
         if (options.containsKey(REPLACE_WHERE)) {
             throw LedgerlineException.badRequest(
                     "The option " + REPLACE_WHERE + " needs an overwrite that is not"
@@ -141,7 +142,7 @@ final class Options {
                         + " and " + OVERWRITE_MODE + ".");
     }
 
-    static void requireForStream(CaseInsensitiveStringMap options) {
+    public static void requireForStream(CaseInsensitiveStringMap options) {
         require(
                 options,
                 Stream.of(OF_FILES, OF_STREAMS, OF_SCHEMAS),

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /** Partition values as the log holds them: as text, with times in UTC. */
-final class PartitionText {
+public final class PartitionText {
     private PartitionText() {}
 
-    static @Nullable Object parse(@Nullable String text, DataType type) {
+    public static @Nullable Object parse(@Nullable String text, DataType type) {
         return text == null || text.isEmpty() ? null : cast(UTF8String.fromString(text), DataTypes.StringType, type);
     }
 
-    static @Nullable String format(@Nullable Object value, StructField column) {
+    public static @Nullable String format(@Nullable Object value, StructField column) {
         if (value == null) {
             return null;
         }
@@ -34,7 +34,7 @@ final class PartitionText {
     }
 
     /** Any value, for a message. */
-    static String show(Object value, StructField column) {
+    public static String show(Object value, StructField column) {
         return cast(value, column.dataType(), DataTypes.StringType).toString();
     }
 

@@ -9,8 +9,8 @@ import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructType;
 
 /** Goes through the scalars in a value that are not null, at any depth of structs, arrays and maps. */
-final class Scalars {
-    interface Visitor {
+public final class Scalars {
+    public interface Visitor {
         /** The holder is a row or an array. */
         void visit(SpecializedGetters holder, int place, DataType type);
 
@@ -20,7 +20,7 @@ final class Scalars {
 
     private Scalars() {}
 
-    static void visit(SpecializedGetters holder, int place, DataType type, Visitor visitor) {
+    public static void visit(SpecializedGetters holder, int place, DataType type, Visitor visitor) {
         if (holder.isNullAt(place)) {
             return;
         } else if (type instanceof StructType struct) {
@@ -36,7 +36,7 @@ final class Scalars {
         }
     }
 
-    static void visitFields(InternalRow row, StructType fields, Visitor visitor) {
+    public static void visitFields(InternalRow row, StructType fields, Visitor visitor) {
         for (int i = 0; i < fields.size(); i++) {
             visit(row, i, fields.fields()[i].dataType(), visitor);
         }

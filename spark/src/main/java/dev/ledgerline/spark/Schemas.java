@@ -24,17 +24,17 @@ import org.apache.spark.sql.types.StructType;
 import scala.jdk.javaapi.OptionConverters;
 
 /** Translates schemas. Ledgerline spells them as Delta Lake does, which is as Spark does. */
-final class Schemas {
+public final class Schemas {
     private static final String COLUMN_MAPPING = "delta.columnMapping.";
 
     private Schemas() {}
 
-    static StructType toSpark(List<Field> fields) {
+    public static StructType toSpark(List<Field> fields) {
         JsonNode struct = Json.mapper().valueToTree(Map.of("type", "struct", "fields", fields));
         return (StructType) DataType.fromJson(struct.toString());
     }
 
-    static List<Field> fields(StructType schema) {
+    public static List<Field> fields(StructType schema) {
         StructType plain = withLengthsAsMetadata(schema);
         if (plain.existsRecursively(type -> type instanceof StringType text && !text.isUTF8BinaryCollation())) {
             throw LedgerlineException.badRequest(
@@ -67,22 +67,22 @@ final class Schemas {
     }
 
     /** Whether the column is, or holds, a CHAR(n). */
-    static boolean isPadded(StructField column) {
+    public static boolean isPadded(StructField column) {
         return CharVarcharUtils.getRawType(column.metadata())
                 .exists(type -> type.existsRecursively(CharType.class::isInstance));
     }
 
     /** The n of a CHAR(n) column. */
-    static Optional<Integer> charLength(StructField column) {
+    public static Optional<Integer> charLength(StructField column) {
         return OptionConverters.toJava(CharVarcharUtils.getRawType(column.metadata()))
                 .map(type -> type instanceof CharType padded ? padded.length() : null);
     }
 
-    static StructType select(StructType schema, List<String> names) {
+    public static StructType select(StructType schema, List<String> names) {
         return new StructType(names.stream().map(schema::apply).toArray(StructField[]::new));
     }
 
-    static StructType without(StructType schema, Collection<String> names) {
+    public static StructType without(StructType schema, Collection<String> names) {
         return select(
                 schema,
                 Stream.of(schema.fieldNames())
@@ -98,7 +98,7 @@ final class Schemas {
     }
 
     /** {@code part}, which is {@code whole} with some fields pruned, under the names that Parquet files use. */
-    static StructType physical(StructType part, StructType whole) {
+    public static StructType physical(StructType part, StructType whole) {
         StructType renamed = new StructType();
         for (StructField field : part.fields()) {
             StructField known = whole.apply(field.name());

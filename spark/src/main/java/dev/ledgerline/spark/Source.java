@@ -4,7 +4,8 @@ import java.util.Collection;
 import java.util.List;
 
 /** Where some of a query's rows come from. */
-sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source.TimeTravel, Source.Other, Source.Step {
+public sealed interface Source
+        permits TableRef, Source.Untraced, Source.Stored, Source.TimeTravel, Source.Other, Source.Step {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -22,18 +23,18 @@ sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source
      */
     record Untraced(Way way, long madeAt) implements Source {}
 
-    /** Rows in a folder, a file or a table, which may be one of the {@link Copies} of another table. */
+    /** Rows in a folder, a file or a table, which may be one of the {@code Copies} of another table. */
     record Stored(String place) implements Source {
-        static final Stored UNKNOWN = new Stored("");
+        public static final Stored UNKNOWN = new Stored("");
 
-        static List<Stored> among(Collection<Source> sources) {
+        public static List<Stored> among(Collection<Source> sources) {
             return sources.stream()
                     .filter(Stored.class::isInstance)
                     .map(Stored.class::cast)
                     .toList();
         }
 
-        boolean holds(Stored other) {
+        public boolean holds(Stored other) {
             return !equals(UNKNOWN) && (equals(other) || other.place.startsWith(place + "/"));
         }
     }
@@ -48,7 +49,7 @@ sealed interface Source permits TableRef, Source.Untraced, Source.Stored, Source
     enum Step implements Source {
         /** They have met another input, as in a join. */
         COMBINED,
-        /** A step that is not known to be {@link Monotonic}. */
+        /** A step that is not known to be {@code Monotonic}. */
         NOT_MONOTONIC
     }
 }

@@ -13,7 +13,7 @@ import java.io.Serializable;
  * @param id tells the table from a later one of the same name
  * @param isTimeTravel whether the user named the version
  */
-record TableRef(
+public record TableRef(
         Cluster cluster,
         String name,
         String id,
@@ -24,30 +24,30 @@ record TableRef(
         implements Serializable, Source {
 
     /** Its calls fail once this very table has been dropped. */
-    TableClient client() {
+    public TableClient client() {
         return cluster.client().table(name).withId(id).withDeletionVectors().withCharPadding();
     }
 
     /** The same for all its versions. A copy of a table keeps its id, but lies elsewhere. */
-    String identity() {
+    public String identity() {
         return id + " " + location;
     }
 
-    boolean isSameTable(TableRef other) {
+    public boolean isSameTable(TableRef other) {
         return identity().equals(other.identity());
     }
 
     /** Rows that are read through this are no part of a transaction on the table. */
-    TableRef asTimeTravel() {
+    public TableRef asTimeTravel() {
         return new TableRef(cluster, name, id, location, logLocation, version, true);
     }
 
-    TableRef at(long otherVersion) {
+    public TableRef at(long otherVersion) {
         return new TableRef(cluster, name, id, location, logLocation, otherVersion, isTimeTravel);
     }
 
     /** That of a live file, with its statistics. */
-    DataFile entryOf(String path) {
+    public DataFile entryOf(String path) {
         try (Plan plan = client().plan(PlanRequest.ALL.withStats(true), version, new Split(path, path + "\1"))) {
             return plan.toList().get(0);
         }

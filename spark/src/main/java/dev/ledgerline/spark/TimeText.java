@@ -8,19 +8,19 @@ import java.util.Optional;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 
 /** Spells dates and times for conditions and statistics. Years outside 1 to 9999 have no spelling. */
-final class TimeText {
+public final class TimeText {
     private static final DateTimeFormatter MICROS =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
     private TimeText() {}
 
-    static Optional<String> date(int days) {
+    public static Optional<String> date(int days) {
         LocalDate date = LocalDate.ofEpochDay(days);
         return isPlain(date.getYear()) ? Optional.of(date.toString()) : Optional.empty();
     }
 
     /** In UTC. */
-    static Optional<String> timestamp(long micros) {
+    public static Optional<String> timestamp(long micros) {
         LocalDateTime time = DateTimeUtils.microsToLocalDateTime(micros);
         return isPlain(time.getYear()) ? Optional.of(MICROS.format(time)) : Optional.empty();
     }

@@ -11,16 +11,16 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
 /** Lets Java walk and rewrite Spark's plans and expressions. */
-final class Trees {
+public final class Trees {
     private Trees() {}
 
     /** A rewrite of the nodes of one class, which leaves the others as they are. */
-    static <T, N extends T> PartialFunction<T, T> each(Class<N> kind, Function<N, T> change) {
+    public static <T, N extends T> PartialFunction<T, T> each(Class<N> kind, Function<N, T> change) {
         return PartialFunction.fromFunction(node -> kind.isInstance(node) ? change.apply(kind.cast(node)) : node);
     }
 
     /** All nodes of one class, in subqueries too. */
-    static <N> List<N> nodes(LogicalPlan plan, Class<N> kind) {
+    public static <N> List<N> nodes(LogicalPlan plan, Class<N> kind) {
         List<N> found = new ArrayList<>();
         plan.foreachWithSubqueries(node -> {
             if (kind.isInstance(node)) {
@@ -31,15 +31,15 @@ final class Trees {
         return found;
     }
 
-    static LogicalPlan withoutAliases(LogicalPlan plan) {
+    public static LogicalPlan withoutAliases(LogicalPlan plan) {
         return plan instanceof SubqueryAlias alias ? withoutAliases(alias.child()) : plan;
     }
 
-    static <T> List<T> list(scala.collection.Seq<T> items) {
+    public static <T> List<T> list(scala.collection.Seq<T> items) {
         return CollectionConverters.asJava(items);
     }
 
-    static <T> Seq<T> seq(List<T> items) {
+    public static <T> Seq<T> seq(List<T> items) {
         return CollectionConverters.asScala(items).toList();
     }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.spark.io.CheckedLocalFileSystem;
+import dev.ledgerline.spark.io.StoreFileSystem;
+import dev.ledgerline.spark.write.Handle;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.commons.lang3.SerializationUtils;

@@ -8,6 +8,8 @@ import dev.ledgerline.api.TableChange;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.spark.scan.FilePart;
+import dev.ledgerline.spark.scan.TaskInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

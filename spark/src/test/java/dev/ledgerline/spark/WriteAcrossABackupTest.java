@@ -3,6 +3,8 @@ package dev.ledgerline.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.spark.write.Effect;
+import dev.ledgerline.spark.write.LedgerlineWrite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package dev.ledgerline.core.backup;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.snapshot.Snapshot;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.snapshot.Snapshot;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package dev.ledgerline.core.backup;
 
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.ArrayList;
 import java.util.List;

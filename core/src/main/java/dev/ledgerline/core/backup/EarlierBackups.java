@@ -2,13 +2,13 @@ package dev.ledgerline.core.backup;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Spill;
+import dev.ledgerline.core.log.snapshot.Snapshot;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.snapshot.Snapshot;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Names;
 import java.util.ArrayDeque;

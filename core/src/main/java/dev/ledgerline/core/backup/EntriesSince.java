@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.KeyBatch;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.HashMap;
 import java.util.List;

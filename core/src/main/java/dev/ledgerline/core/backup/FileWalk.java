@@ -1,15 +1,15 @@
 package dev.ledgerline.core.backup;
 
+import dev.ledgerline.core.log.snapshot.Snapshot;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.KeyMerge;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.StoredChecksums;
-import dev.ledgerline.core.snapshot.Snapshot;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.run.merge.KeyMerge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.ledgerline.core.backup;
 
-import dev.ledgerline.core.replay.Listing;
+import dev.ledgerline.core.log.replay.Listing;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Span;

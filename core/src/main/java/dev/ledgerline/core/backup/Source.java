@@ -1,8 +1,8 @@
 package dev.ledgerline.core.backup;
 
+import dev.ledgerline.core.log.snapshot.Snapshot;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.snapshot.Snapshot;
-import dev.ledgerline.core.snapshot.Storage;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;

@@ -1,14 +1,14 @@
 package dev.ledgerline.core.cluster;
 
-import dev.ledgerline.core.checkpoint.Checkpointer;
-import dev.ledgerline.core.cleanup.Cleaner;
-import dev.ledgerline.core.compaction.Compactor;
-import dev.ledgerline.core.fill.KeyFiller;
-import dev.ledgerline.core.indexing.IndexUpkeep;
-import dev.ledgerline.core.job.JobBoard;
-import dev.ledgerline.core.pack.Packer;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.upkeep.checkpoint.Checkpointer;
+import dev.ledgerline.core.upkeep.cleanup.Cleaner;
+import dev.ledgerline.core.upkeep.compaction.Compactor;
+import dev.ledgerline.core.upkeep.fill.KeyFiller;
+import dev.ledgerline.core.upkeep.indexing.IndexUpkeep;
+import dev.ledgerline.core.upkeep.job.JobBoard;
+import dev.ledgerline.core.upkeep.pack.Packer;
 import java.util.function.LongSupplier;
 
 /** A sequencer's background work on one table. It outlives a term, so that renewing one loses no long compaction. */

@@ -1,16 +1,16 @@
 package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.members.Member;
-import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.LockWaits;
-import dev.ledgerline.core.sequence.StoreProof;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

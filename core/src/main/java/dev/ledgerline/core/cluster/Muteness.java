@@ -1,9 +1,9 @@
 package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.proof.Witnesses;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.sequence.Witnesses;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.cluster;
 
-import dev.ledgerline.core.members.Members;
-import dev.ledgerline.core.members.Report;
+import dev.ledgerline.core.cluster.members.Members;
+import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import java.time.Duration;

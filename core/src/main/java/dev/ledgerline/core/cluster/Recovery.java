@@ -1,16 +1,16 @@
 package dev.ledgerline.core.cluster;
 
-import dev.ledgerline.core.commit.ClaimCopies;
+import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.Snapshot;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.LiveRun;
-import dev.ledgerline.core.snapshot.Snapshot;
-import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.write.commit.ClaimCopies;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;

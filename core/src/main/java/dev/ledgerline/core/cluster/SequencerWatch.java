@@ -1,12 +1,12 @@
 package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.Witnesses;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.sequence.Witnesses;
-import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

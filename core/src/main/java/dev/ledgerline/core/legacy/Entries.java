@@ -4,7 +4,7 @@ import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.RecordKind;
-import dev.ledgerline.core.snapshot.Rows;
+import dev.ledgerline.core.log.snapshot.Rows;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;

@@ -5,9 +5,9 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
-import dev.ledgerline.core.snapshot.DeadRows;
-import dev.ledgerline.core.snapshot.LiveRun;
-import dev.ledgerline.core.snapshot.Snapshot;
+import dev.ledgerline.core.log.snapshot.DeadRows;
+import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 

@@ -3,14 +3,14 @@ package dev.ledgerline.core.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.core.run.BlockReader;
-import dev.ledgerline.core.run.BytesVector;
 import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.BytesVector;
+import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,17 +1,17 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.action.RowSteps;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.run.codec.LongVector;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.snapshot.Storage;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.snapshot.LiveRun;
-import dev.ledgerline.core.snapshot.Snapshot;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

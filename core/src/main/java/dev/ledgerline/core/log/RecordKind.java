@@ -1,13 +1,13 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RemovalDate;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.RunMerger;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.snapshot.Storage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.ledgerline.core.log;
 import dev.ledgerline.core.cache.RecentObjects;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;

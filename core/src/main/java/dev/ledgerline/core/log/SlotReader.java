@@ -1,7 +1,7 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.memory.Allowance;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,9 +2,10 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.replay.Replay;
-import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.state.Transitions;
+import dev.ledgerline.core.log.replay.Replay;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.log.state.Transitions;
+import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;

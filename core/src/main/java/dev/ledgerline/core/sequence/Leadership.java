@@ -1,6 +1,6 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.state.TableState;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,12 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Milestones;
 import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.InFlightSlot.Outcome;
-import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -43,13 +42,6 @@ final class Pipeline {
         this.lastSent = start.slot();
         this.confirmed = LogCheck.lastOf(start);
         this.reached = LogCheck.milestoneOf(start);
-    }
-
-    static LedgerlineException outcomeUnknown(String cause) {
-        return new LedgerlineException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "The store did not confirm the write (" + cause
-                        + "). Repeat the request with the same Idempotency-Key to find out.");
     }
 
     boolean isEmpty() {
@@ -125,7 +117,7 @@ final class Pipeline {
             String cause = failure == null ? "the coordinator failed" : String.valueOf(failure.getMessage());
             flights.stream()
                     .dropWhile(earlier -> !earlier.equals(flight))
-                    .forEach(later -> answers.add(answer(later, outcomeUnknown(cause))));
+                    .forEach(later -> answers.add(answer(later, LogCheck.outcomeUnknown(cause))));
         } else if (flight.slot != null) {
             usualWriteNanos += (Math.min(tookNanos, 2 * usualWriteNanos + 10_000_000) - usualWriteNanos) / 16;
         }
@@ -148,7 +140,7 @@ final class Pipeline {
                                 flights.remove(),
                                 first.outcome == Outcome.LOST
                                         ? new NotSequencerException()
-                                        : outcomeUnknown(first.doubt)));
+                                        : LogCheck.outcomeUnknown(first.doubt)));
                     }
                     endTerm.run();
                 }
@@ -173,7 +165,7 @@ final class Pipeline {
             head.check().requireMilestone(slot, reached);
             return null;
         } catch (RuntimeException e) {
-            return outcomeUnknown(String.valueOf(e.getMessage()));
+            return LogCheck.outcomeUnknown(String.valueOf(e.getMessage()));
         }
     }
 

@@ -2,7 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.Position;
 import dev.ledgerline.api.PositionException;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.state.TableState;
 import org.jspecify.annotations.Nullable;
 
 /** Gives clients their positions in one log, and holds the log to those that they state. Thread-safe. */

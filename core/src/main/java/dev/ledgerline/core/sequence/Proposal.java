@@ -1,7 +1,7 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.state.TableState;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,7 +1,8 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.SideBySide;
 import java.time.Duration;
 import java.util.List;

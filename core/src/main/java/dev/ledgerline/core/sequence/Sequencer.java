@@ -5,13 +5,14 @@ import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.log.state.Transitions;
+import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
-import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.state.Transitions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -170,7 +171,7 @@ public final class Sequencer {
             throw withdraw(ticket)
                     ? LedgerlineException.busy(
                             "The store is too slow to take more writes. Nothing was written. Try again.")
-                    : Pipeline.outcomeUnknown("it is too slow");
+                    : LogCheck.outcomeUnknown("it is too slow");
         }
         Trace.explain(Phase.TURN, Phase.WRITE, ticket.writeNanos);
         if (ticket.failure != null) {

@@ -4,8 +4,11 @@ import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotId;
-import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.proof.Marker;
+import dev.ledgerline.core.proof.SharedChecks;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
-import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.state.TableState;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;

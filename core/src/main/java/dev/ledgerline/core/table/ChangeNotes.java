@@ -3,7 +3,7 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.replay.Listing;
+import dev.ledgerline.core.log.replay.Listing;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.function.Predicate;

@@ -4,9 +4,9 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Sent;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
-import dev.ledgerline.core.state.TableState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

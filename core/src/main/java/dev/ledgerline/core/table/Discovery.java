@@ -2,8 +2,8 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Catalog;
-import dev.ledgerline.core.members.Member;
-import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.List;

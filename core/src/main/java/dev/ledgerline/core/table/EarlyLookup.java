@@ -1,15 +1,15 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.snapshot.Findings;
+import dev.ledgerline.core.log.snapshot.Resolution;
+import dev.ledgerline.core.log.snapshot.RunSets;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.snapshot.Findings;
-import dev.ledgerline.core.snapshot.Resolution;
-import dev.ledgerline.core.snapshot.RunSets;
-import dev.ledgerline.core.snapshot.Storage;
 import dev.ledgerline.core.sort.Change;
-import dev.ledgerline.core.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

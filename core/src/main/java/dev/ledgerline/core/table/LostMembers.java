@@ -1,7 +1,7 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.members.Member;
-import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

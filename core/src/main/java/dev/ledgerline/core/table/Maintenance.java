@@ -1,12 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.compaction.Compactor.Size;
-import dev.ledgerline.core.prefetch.RunKeeper;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Daemons;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.upkeep.compaction.Compactor.Size;
+import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;

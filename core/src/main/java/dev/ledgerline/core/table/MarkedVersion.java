@@ -1,8 +1,8 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.core.commit.StockAppend;
 import dev.ledgerline.core.log.StreamMark;
+import dev.ledgerline.core.write.commit.StockAppend;
 import java.util.Map;
 
 /** A version, and how far each of Iceberg's streams had got by then. */

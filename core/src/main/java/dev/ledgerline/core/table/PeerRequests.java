@@ -2,7 +2,7 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Router;
-import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;

@@ -5,7 +5,7 @@ import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FolderLogs;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.catalog.Rename;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;

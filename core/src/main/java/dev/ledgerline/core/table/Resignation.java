@@ -2,10 +2,10 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
-import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

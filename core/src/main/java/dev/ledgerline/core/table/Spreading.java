@@ -1,10 +1,10 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.members.Member;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
-import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -3,12 +3,12 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PinInfo;
 import dev.ledgerline.api.TurnInfo;
-import dev.ledgerline.core.cleanup.Pins;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
-import dev.ledgerline.core.pack.PackingTurnException;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.upkeep.cleanup.Pins;
+import dev.ledgerline.core.upkeep.pack.PackingTurnException;
 
 /** Keeps versions of one table from cleanup and vacuum, and its files from packing. Each call may be repeated. Thread-safe. */
 public final class TablePins {

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.core.cluster.Peers;
-import dev.ledgerline.core.members.Member;
-import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
 import java.time.Duration;
 import java.util.List;
 

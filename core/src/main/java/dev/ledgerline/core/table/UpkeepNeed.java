@@ -1,11 +1,11 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.cleanup.Cleaner;
 import dev.ledgerline.core.cluster.WorkerLeases;
-import dev.ledgerline.core.replay.CompactionPolicy;
+import dev.ledgerline.core.log.replay.CompactionPolicy;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.vacuum.VacuumSchedule;
+import dev.ledgerline.core.upkeep.cleanup.Cleaner;
+import dev.ledgerline.core.upkeep.vacuum.VacuumSchedule;
 
 /**
  * What a table that gets no further request will need.

@@ -2,8 +2,8 @@ package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.memory.Allowance;
-import dev.ledgerline.core.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,11 +3,11 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.catalog.Placement;
+import dev.ledgerline.core.log.snapshot.PathSet;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.snapshot.PathSet;
-import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.state.TableState;
 import java.time.Instant;
 import java.util.List;
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.core.run.BlockReader;
-import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Part;
+import dev.ledgerline.core.run.codec.LongVector;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

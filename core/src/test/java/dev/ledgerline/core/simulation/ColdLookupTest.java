@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.core.run.KeyBatch;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.PathSearch;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.States;
 import dev.ledgerline.core.table.Table;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Ledger;
-import dev.ledgerline.core.table.ManualClock;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TableFixture;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;

@@ -12,6 +12,7 @@ import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;

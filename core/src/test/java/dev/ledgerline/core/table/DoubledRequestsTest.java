@@ -9,7 +9,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
-import dev.ledgerline.core.vacuum.TombstoneLimit;
+import dev.ledgerline.core.upkeep.vacuum.TombstoneLimit;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

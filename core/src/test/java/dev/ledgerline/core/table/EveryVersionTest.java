@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.log.replay.RootName;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

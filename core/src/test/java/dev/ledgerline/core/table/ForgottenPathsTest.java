@@ -12,7 +12,7 @@ import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
-import dev.ledgerline.core.vacuum.TombstoneLimit;
+import dev.ledgerline.core.upkeep.vacuum.TombstoneLimit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,8 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.core.replay.RootName;
-import dev.ledgerline.core.replay.Roots;
+import dev.ledgerline.core.log.replay.RootName;
+import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.StoreStep.Kind;

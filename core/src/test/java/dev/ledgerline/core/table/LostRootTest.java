@@ -2,7 +2,7 @@ package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.log.replay.RootName;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

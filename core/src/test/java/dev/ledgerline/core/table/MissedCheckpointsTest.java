@@ -9,7 +9,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.TestResources;
-import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.staging.WriteNotes;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
-import dev.ledgerline.core.vacuum.StockFolders;
-import dev.ledgerline.core.vacuum.WriteNotes;
+import dev.ledgerline.core.upkeep.vacuum.StockFolders;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

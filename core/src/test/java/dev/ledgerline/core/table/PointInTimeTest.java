@@ -10,7 +10,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.replay.RootName;
+import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.store.MemoryStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;

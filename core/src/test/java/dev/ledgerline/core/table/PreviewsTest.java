@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.core.checkpoint.Previews;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
-import dev.ledgerline.core.compaction.Compactor;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.Explanation;
-import dev.ledgerline.core.prefetch.RunKeeper;
 import dev.ledgerline.core.table.Cluster.Node;
+import dev.ledgerline.core.upkeep.checkpoint.Previews;
+import dev.ledgerline.core.upkeep.compaction.Compactor;
+import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

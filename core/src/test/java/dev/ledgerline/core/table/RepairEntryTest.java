@@ -3,10 +3,10 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.log.state.Transitions;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.state.TableState;
-import dev.ledgerline.core.state.Transitions;
 import dev.ledgerline.core.table.Cluster.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;

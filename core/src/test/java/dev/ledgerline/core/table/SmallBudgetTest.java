@@ -6,7 +6,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
-import dev.ledgerline.core.run.KeyMerge;
+import dev.ledgerline.core.run.merge.KeyMerge;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.ByteArrayInputStream;

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.snapshot.Storage;
-import dev.ledgerline.core.state.TableState;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
 
 /** Lets tests of other packages see a table's state. */
 public final class States {

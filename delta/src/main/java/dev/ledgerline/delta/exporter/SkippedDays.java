@@ -1,8 +1,8 @@
 package dev.ledgerline.delta.exporter;
 
 import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.core.run.LongVector;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.Vector;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 

@@ -3,8 +3,8 @@ package dev.ledgerline.rows.command;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.JobHandler;
-import dev.ledgerline.core.pack.PackJob;
-import dev.ledgerline.core.snapshot.Storage;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.upkeep.pack.PackJob;
 import dev.ledgerline.rows.rewrite.PackTask;
 
 /** Lets a worker pack the small files of tables with automatic upkeep. */

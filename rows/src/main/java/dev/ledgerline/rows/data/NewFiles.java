@@ -6,8 +6,8 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.vacuum.WriteNotes;
-import dev.ledgerline.core.vacuum.WrittenFolder;
+import dev.ledgerline.core.staging.WriteNotes;
+import dev.ledgerline.core.staging.WrittenFolder;
 import java.util.List;
 
 /** Data files between being stored and being committed. Until their fate is known, a note lets vacuum find them. */

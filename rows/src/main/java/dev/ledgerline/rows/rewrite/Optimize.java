@@ -9,7 +9,7 @@ import dev.ledgerline.api.schema.UpkeepSettings;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Counts;
-import dev.ledgerline.core.pack.PackingPolicy;
+import dev.ledgerline.core.upkeep.pack.PackingPolicy;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import java.util.List;

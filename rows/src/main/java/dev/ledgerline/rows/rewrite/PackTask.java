@@ -8,7 +8,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.pack.PackJob;
+import dev.ledgerline.core.upkeep.pack.PackJob;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import java.time.Duration;

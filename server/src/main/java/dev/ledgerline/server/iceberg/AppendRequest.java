@@ -2,10 +2,10 @@ package dev.ledgerline.server.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.commit.KeySearch;
-import dev.ledgerline.core.commit.StockAppend;
-import dev.ledgerline.core.commit.StockAppend.Progress;
 import dev.ledgerline.core.table.KafkaSinks;
+import dev.ledgerline.core.write.commit.KeySearch;
+import dev.ledgerline.core.write.commit.StockAppend;
+import dev.ledgerline.core.write.commit.StockAppend.Progress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

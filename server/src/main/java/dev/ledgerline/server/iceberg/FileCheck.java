@@ -18,7 +18,7 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;

@@ -3,11 +3,11 @@ package dev.ledgerline.server.iceberg;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.core.action.ValueCodec;
 import dev.ledgerline.core.run.BlockReader;
-import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.core.commit.StockAppend;
+import dev.ledgerline.core.write.commit.StockAppend;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Problem;
 import java.util.Map;

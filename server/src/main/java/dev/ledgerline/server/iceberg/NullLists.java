@@ -4,7 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.core.plan.Selection;
-import dev.ledgerline.core.vacuum.StockFolders;
+import dev.ledgerline.core.upkeep.vacuum.StockFolders;
 import dev.ledgerline.parquet.Pages;
 import dev.ledgerline.parquet.StructLists;
 import java.util.BitSet;

@@ -3,7 +3,7 @@ package dev.ledgerline.server.iceberg;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.vacuum.StockFolders;
+import dev.ledgerline.core.upkeep.vacuum.StockFolders;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.core.action.JsonBuffer;
-import dev.ledgerline.core.run.DoubleVector;
-import dev.ledgerline.core.run.LongVector;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.DoubleVector;
+import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.Vector;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,7 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.vacuum.StockFolders;
+import dev.ledgerline.core.upkeep.vacuum.StockFolders;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

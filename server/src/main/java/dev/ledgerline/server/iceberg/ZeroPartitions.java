@@ -3,7 +3,7 @@ package dev.ledgerline.server.iceberg;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.core.vacuum.StockFolders;
+import dev.ledgerline.core.upkeep.vacuum.StockFolders;
 import dev.ledgerline.server.iceberg.Manifests.Added;
 import java.util.HashMap;
 import java.util.List;

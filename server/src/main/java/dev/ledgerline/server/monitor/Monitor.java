@@ -1,8 +1,8 @@
 package dev.ledgerline.server.monitor;
 
+import dev.ledgerline.core.cluster.members.DiskUse;
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.disk.LocalDisk;
-import dev.ledgerline.core.members.DiskUse;
-import dev.ledgerline.core.members.Members;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;

@@ -1,9 +1,9 @@
 package dev.ledgerline.server.monitor;
 
 import dev.ledgerline.core.cache.SharedCache;
+import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.io.IoScheduler;
-import dev.ledgerline.core.members.Member;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.TableStatus;

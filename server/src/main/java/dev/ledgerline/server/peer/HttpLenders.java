@@ -1,7 +1,7 @@
 package dev.ledgerline.server.peer;
 
 import dev.ledgerline.core.cache.Owners;
-import dev.ledgerline.core.members.Shares;
+import dev.ledgerline.core.cluster.members.Shares;
 import dev.ledgerline.server.http.MediaTypes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

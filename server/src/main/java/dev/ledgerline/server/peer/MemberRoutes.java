@@ -1,7 +1,7 @@
 package dev.ledgerline.server.peer;
 
+import dev.ledgerline.core.cluster.members.Shares;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.members.Shares;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.Lane;

@@ -1,6 +1,6 @@
 package dev.ledgerline.server.peer;
 
-import dev.ledgerline.core.members.Member;
+import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.Lane;

@@ -1,7 +1,7 @@
 package dev.ledgerline.server.readiness;
 
-import dev.ledgerline.core.members.Member;
-import dev.ledgerline.core.members.Members;
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.runtime.Daemons;
 import dev.ledgerline.core.table.Ledger;
 import java.time.Duration;

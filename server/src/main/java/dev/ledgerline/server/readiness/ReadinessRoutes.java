@@ -3,7 +3,7 @@ package dev.ledgerline.server.readiness;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MemberList;
 import dev.ledgerline.api.StoreHeader;
-import dev.ledgerline.core.members.Member;
+import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;

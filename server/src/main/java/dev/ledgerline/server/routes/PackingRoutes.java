@@ -1,8 +1,8 @@
 package dev.ledgerline.server.routes;
 
 import dev.ledgerline.api.TurnInfo;
-import dev.ledgerline.core.pack.PackingTurnException;
 import dev.ledgerline.core.table.TablePins;
+import dev.ledgerline.core.upkeep.pack.PackingTurnException;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;

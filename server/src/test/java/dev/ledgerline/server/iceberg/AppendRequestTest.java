@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.core.commit.StockAppend;
+import dev.ledgerline.core.write.commit.StockAppend;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -5,14 +5,14 @@ import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.bench.model.Column;
 import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.Shape;
-import dev.ledgerline.core.run.BytesVector;
-import dev.ledgerline.core.run.DoubleVector;
-import dev.ledgerline.core.run.Int128Vector;
-import dev.ledgerline.core.run.Kind;
-import dev.ledgerline.core.run.LongVector;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.BytesVector;
+import dev.ledgerline.core.run.codec.DoubleVector;
+import dev.ledgerline.core.run.codec.Int128Vector;
+import dev.ledgerline.core.run.codec.Kind;
+import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.Vector;
 
 /** Copies one column's statistics from the model into a batch, in the units that runs store. */
 final class ColumnFiller {

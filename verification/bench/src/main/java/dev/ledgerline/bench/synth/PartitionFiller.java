@@ -7,7 +7,7 @@ import dev.ledgerline.bench.model.Shape;
 import dev.ledgerline.bench.model.Shipments;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.run.Vector;
+import dev.ledgerline.core.run.codec.Vector;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -1,2 +1,0 @@
-/** Checkpoints, and how rewritten runs enter the log. */
-package dev.ledgerline.core.checkpoint;

@@ -1,2 +1,0 @@
-/** Deletes the metadata that no retained version needs. */
-package dev.ledgerline.core.cleanup;

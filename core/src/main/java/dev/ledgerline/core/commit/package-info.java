@@ -1,2 +1,0 @@
-/** The rules by which a change becomes a version, or is refused. */
-package dev.ledgerline.core.commit;

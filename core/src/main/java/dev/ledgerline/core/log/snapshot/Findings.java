@@ -1,0 +1,48 @@
+package dev.ledgerline.core.log.snapshot;
+
+import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.run.RunId;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one process found a change's paths, for another to go on from. Runs never change, so this holds at any version.
+ *
+ * @param asked the runs that were searched
+ * @param adds their rows, dead ones included, that hold a path that the change adds
+ * @param removes the same for the paths that it removes
+ * @param askedForRemoves null if they are those that were asked for the adds
+ * @param alsoAsked more runs that were searched for both
+ */
+public record Findings(
+        @Tag("q") List<RunId> asked,
+        @Tag("a") List<Rows> adds,
+        @Tag("r") List<Rows> removes,
+        @Tag("p") @Nullable List<RunId> askedForRemoves,
+        @Tag("s") @Nullable AllBut alsoAsked) {
+    private static final int BYTES_PER_RUN = 48;
+
+    /** The runs that have this digest in {@link RunSets}, without some. */
+    public record AllBut(@Tag("d") String digest, @Tag("x") List<RunId> except) {}
+
+    public static Findings of(FoundRows adds, FoundRows removes) {
+        return new Findings(adds.asked(), adds.rows(), removes.rows(), removes.asked(), null);
+    }
+
+    public FoundRows ofRemoves() {
+        return new FoundRows(Objects.requireNonNullElse(askedForRemoves, asked), removes);
+    }
+
+    /** About its size when it is sent. */
+    public long bytes() {
+        return (long) BYTES_PER_RUN
+                        * (asked.size()
+                                + (askedForRemoves == null ? 0 : askedForRemoves.size())
+                                + (alsoAsked == null ? 0 : alsoAsked.except.size()))
+                + Stream.concat(adds.stream(), removes.stream())
+                        .mapToLong(some -> BYTES_PER_RUN + some.rows().serializedSizeInBytes())
+                        .sum();
+    }
+}

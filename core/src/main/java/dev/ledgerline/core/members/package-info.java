@@ -1,2 +1,0 @@
-/** The coordinators of one store: how they find each other, and divide work. */
-package dev.ledgerline.core.members;

@@ -1,2 +1,0 @@
-/** Counts a table's small data files, and has workers pack them. */
-package dev.ledgerline.core.pack;

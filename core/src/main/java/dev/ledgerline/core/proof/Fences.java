@@ -1,0 +1,104 @@
+package dev.ledgerline.core.proof;
+
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.CorruptException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * Ends terms. A term's slots have names of their own, so its sequencer can always store more. Which of them are in the
+ * log is settled by the next term's fence, whose writer reads the log only once the term has its end record. Thread-safe.
+ */
+public final class Fences {
+    /** Whoever has deleted a marker has long written its fence by then. */
+    public static final Duration WRITTEN_WITHIN = Duration.ofSeconds(1);
+
+    private static final Duration LOOKS_APART = Duration.ofMillis(25);
+
+    private final Log log;
+    private final Platform platform;
+    private final LogCheck check;
+    private final Supplier<TableState> look;
+
+    /** @param look reads the log to its end */
+    public Fences(Log log, Platform platform, LogCheck check, Supplier<TableState> look) {
+        this.log = log;
+        this.platform = platform;
+        this.check = check;
+        this.look = look;
+    }
+
+    /** Returns false if a rival came first. {@code end} must have been read after its term had its end record. */
+    public boolean write(TableState end, Entry.Fence fence) {
+        return create(end, fence, List.of(fence));
+    }
+
+    /** The same for a term that nobody leads, so that any coordinator takes over at once. */
+    public boolean writeVacant(TableState end, long ordinal) {
+        Entry.Fence fence = new Entry.Fence(platform.randomLong(), "", false, ordinal);
+        return create(end, fence, List.of(fence, new Entry.Resigned()));
+    }
+
+    /** Whether the log has the last slot of {@code found}, whose term has lost its marker. Ends the term if nobody else does. */
+    public boolean awaitVerdict(TableState found) {
+        long ordinal = found.termOrdinal();
+        long deadlineNanos = platform.nanoTime() + WRITTEN_WITHIN.toNanos();
+        while (true) {
+            boolean isKnown = log.terms().newest() > ordinal;
+            Slot next = log.terms().readFence(ordinal + 1);
+            if (next != null) {
+                if (!Objects.equals(next.digest(), found.digest())) {
+                    throw log.lacks(LogCheck.lastOf(found));
+                }
+                return next.number() > found.slot();
+            } else if (isKnown) {
+                throw CorruptException.missing(SlotName.ofFence(ordinal + 1).objectName());
+            } else if (platform.nanoTime() - deadlineNanos < 0) {
+                platform.sleep(LOOKS_APART);
+            } else {
+                end(ordinal, found);
+            }
+        }
+    }
+
+    private void end(long ordinal, TableState found) {
+        Slot.Stamp last = found.stamp();
+        // A marker that is merely absent may come back.
+        Long unended = last == null || log.markers().hasEnded(last.term()) ? null : last.term();
+        TableState end = look.get();
+        if (end.termOrdinal() <= ordinal) {
+            // A fence must not hide a loss.
+            check.requireUnlessFenced(LogCheck.lastOf(found), ordinal);
+            check.corroborate(end);
+            if (end.slot() < 0 || end.termOrdinal() < ordinal) {
+                throw CorruptException.missing(SlotName.ofFence(ordinal).objectName());
+            }
+            if (unended == null) {
+                writeVacant(end, ordinal + 1);
+            } else {
+                log.markers().end(unended);
+            }
+        }
+    }
+
+    private boolean create(TableState end, Entry.Fence fence, List<Entry> entries) {
+        return log.contend(
+                fence.ordinal(),
+                new Slot(
+                        fence.term(),
+                        end.digest(),
+                        end.slot() + 1,
+                        end.version(),
+                        end.version(),
+                        end.timeMillis(),
+                        0,
+                        entries));
+    }
+}

@@ -1,0 +1,271 @@
+package dev.ledgerline.core.proof;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Milestones;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.log.replay.History;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.SideBySide;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a table whose log lacks a slot that a process has confirmed or served, for as long as it does. A lost slot and
+ * one that a restore by hand has undone look alike, so neither the old state nor the shorter log may be served. Thread-safe.
+ */
+public final class LogCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(LogCheck.class);
+
+    private final Storage storage;
+    private final Log log;
+    private final History history;
+    private final LocalMilestone localMilestone;
+    private volatile @Nullable SlotId lost;
+    private volatile Supplier<List<Seen>> seenByOthers = List::of;
+
+    /** A slot that a process knows the store to have had. A fence may leave out one that is not confirmed. */
+    public record Seen(SlotId slot, boolean confirmed) {}
+
+    public LogCheck(Storage storage, Log log, History history) {
+        this.history = history;
+        this.storage = storage;
+        this.log = log;
+        this.localMilestone = new LocalMilestone(storage, log, this::lacks);
+    }
+
+    public static SlotId lastOf(TableState state) {
+        return new SlotId(state.slot(), state.stamp());
+    }
+
+    /** Makes the requests in one round trip, or in order where there is none. */
+    public void together(Runnable... requests) {
+        if (storage.store().isRemote()) {
+            SideBySide.run(storage.platform(), List.of(requests));
+        } else {
+            Stream.of(requests).forEachOrdered(Runnable::run);
+        }
+    }
+
+    /** Asks every question, {@link #together}. */
+    public boolean allOf(BooleanSupplier... questions) {
+        AtomicBoolean all = new AtomicBoolean(true);
+        together(Stream.of(questions)
+                .<Runnable>map(question -> () -> {
+                    if (!question.getAsBoolean()) {
+                        all.set(false);
+                    }
+                })
+                .toArray(Runnable[]::new));
+        return all.get();
+    }
+
+    /** Reads nothing. */
+    public boolean isStopped() {
+        return lost != null;
+    }
+
+    /** Asks the store only if the table is stopped, to see whether the slot is back. */
+    public void requireRunning() {
+        SlotId missed = lost;
+        if (missed != null) {
+            require(missed);
+            lost = null;
+        }
+    }
+
+    /** Stops the table unless the log has this slot, or cleanup has passed it. */
+    public void require(SlotId seen) {
+        if (!log.holdsOrHasPassed(seen)) {
+            throw stopFor(seen);
+        }
+    }
+
+    /** The same for the slot that this process builds on. False if it has fallen behind a cleanup, and must load anew. */
+    public boolean requireBase(SlotId last) {
+        if (log.holds(last)) {
+            return true;
+        }
+        // A later root shows the cleanup too, should the floor have been lost.
+        if (log.floor() > last.number() || (!log.isStored(last.number()) && history.hasRootAfter(last.number()))) {
+            return false;
+        }
+        throw stopFor(last);
+    }
+
+    public void askOthersWith(Supplier<List<Seen>> rollCall) {
+        seenByOthers = rollCall;
+    }
+
+    /**
+     * For an end of the log that has been read, and that no sequencer with a marker vouches for. Stops the table if the log
+     * lacks a slot that another process has seen.
+     *
+     * @return whether one has seen a later slot, which the log has by now
+     */
+    public boolean corroborate(TableState end) {
+        List<Seen> seen = new ArrayList<>();
+        together(() -> seen.addAll(seenByOthers.get()), this::heedNotices, () -> log.terms()
+                .requireFence(end.termOrdinal()));
+        together(seen.stream()
+                .distinct()
+                .filter(one -> !one.slot().equals(lastOf(end)))
+                .<Runnable>map(one -> () -> require(one, end))
+                .toArray(Runnable[]::new));
+        return seen.stream().anyMatch(one -> one.confirmed() && one.slot().number() > end.slot());
+    }
+
+    private void require(Seen seen, TableState end) {
+        Slot.Stamp stamp = seen.slot().stamp();
+        if (seen.confirmed()) {
+            requireBase(seen.slot());
+        } else if (stamp != null && end.isSequencedBy(stamp.term())) {
+            requireUnlessFenced(seen.slot(), end.termOrdinal());
+        }
+    }
+
+    /** For a slot that was stored but not confirmed. Once its term has ended, its number may be another's. */
+    void requireUnlessFenced(SlotId stored, long ordinal) {
+        if (!log.holdsOrHasPassed(stored) && log.terms().newest() == ordinal) {
+            throw stopFor(stored);
+        }
+    }
+
+    /** Stops the table for what other processes have missed, or if it has not got as far as its milestone. */
+    public void heedNotices() {
+        together(this::heedLosses, this::heedMilestone);
+    }
+
+    private void heedMilestone() {
+        log.milestones().newest().filter(this::lacks).ifPresent(reached -> require(reached.slotId()));
+    }
+
+    /** A log that is gone altogether gets a message of its own, from whoever would serve it. */
+    private boolean lacks(Milestones.Milestone reached) {
+        return !log.holdsOrHasPassed(reached.slotId()) && !log.listing().isGone() && !goesOnFrom(reached);
+    }
+
+    public LocalMilestone localMilestone() {
+        return localMilestone;
+    }
+
+    /** Whether the same history has got further. A slot that a root has passed may be damaged without stopping the table. */
+    private boolean goesOnFrom(Milestones.Milestone reached) {
+        if (!history.hasRootAfter(reached.slot() - 1)) {
+            return false;
+        }
+        TableState end = history.newest(List.of(), Set.of());
+        return end.slot() > reached.slot() && end.digestAt(reached.slot()).orElse(reached.digest()) == reached.digest();
+    }
+
+    /** Keeps processes that never saw {@code confirmed} from serving a log that lacks it. */
+    public void recordMilestone(TableState confirmed) {
+        addMilestone(confirmed);
+        tryTo("delete milestones", log.milestones()::prune);
+    }
+
+    /** The same without the requests that delete the earlier ones. */
+    public void addMilestone(TableState confirmed) {
+        tryTo("record a milestone", () -> {
+            // A write would make the folders of a store that has been moved away, which would be in the way of its
+            // return.
+            if (confirmed.stamp() != null
+                    && !log.milestones().covers(confirmed.slot())
+                    && log.binding().isKept()) {
+                log.milestones().add(milestoneOf(confirmed));
+            }
+        });
+    }
+
+    /** Comes before an answer that rests on {@code slot}, so that the loss of one object cannot hide it. */
+    public void requireMilestone(long slot, Milestones.Milestone confirmed) {
+        if (log.milestones().covers(slot)) {
+            return;
+        }
+        IoClass.LOG.run(() -> {
+            try {
+                log.milestones().add(confirmed);
+            } catch (StoreException first) {
+                log.milestones().add(confirmed);
+            }
+        });
+    }
+
+    /** The same in any process. It writes nothing if the store's newest {@code isEnough}, so a full store can answer. */
+    public void requireMilestone(TableState served, Predicate<Milestones.Milestone> isEnough) {
+        if (served.stamp() == null || log.milestones().covers(served.slot())) {
+            return;
+        }
+        try {
+            if (log.milestones().newest().filter(isEnough).isEmpty()) {
+                requireMilestone(served.slot(), milestoneOf(served));
+            }
+        } catch (StoreException e) {
+            throw outcomeUnknown(e.detail());
+        }
+    }
+
+    /** For a state of format 3 or later. */
+    public static Milestones.Milestone milestoneOf(TableState state) {
+        return new Milestones.Milestone(
+                state.slot(), Objects.requireNonNull(state.stamp()), state.version(), state.digest());
+    }
+
+    private void heedLosses() {
+        for (SlotId missed : log.notices().list()) {
+            require(missed);
+            tryTo("withdraw a notice", () -> log.notices().withdraw(missed));
+        }
+    }
+
+    /** A table that has been dropped or replaced is not damaged, whatever has become of its log. */
+    private CorruptException stopFor(SlotId missed) {
+        log.binding().requireInForce();
+        CorruptException loss = log.lacks(missed);
+        if (!missed.equals(lost)) {
+            LOG.error("{} is stopped. {}", storage.store().location(), loss.detail());
+        }
+        lost = missed;
+        // A notice would make the folders of a log that has been moved away, which would be in the way of its return.
+        tryTo("leave a notice", () -> {
+            if (!log.notices().list().contains(missed) && !log.listing().isGone()) {
+                log.notices().leave(missed);
+            }
+        });
+        // Whoever finds no marker looks for notices, and a takeover does so once it has made its own.
+        tryTo("end the terms", log.markers()::endAll);
+        return loss;
+    }
+
+    /** A process may have no right to write. */
+    private void tryTo(String what, Runnable change) {
+        try {
+            change.run();
+        } catch (LedgerlineException e) {
+            LOG.debug("Could not {}: {}", what, e.detail());
+        }
+    }
+
+    public static LedgerlineException outcomeUnknown(String cause) {
+        return new LedgerlineException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The store did not confirm the write (" + cause
+                        + "). Repeat the request with the same Idempotency-Key to find out.");
+    }
+}

@@ -1,8 +1,0 @@
-package dev.ledgerline.core.run;
-
-/** What a merge does with a path that is live in more than one input. */
-public enum Duplicates {
-    NEWEST_WINS,
-    /** Fails with {@code bad_request}, naming the path. */
-    REFUSE
-}

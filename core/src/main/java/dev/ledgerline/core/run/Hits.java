@@ -1,7 +1,0 @@
-package dev.ledgerline.core.run;
-
-/** Receives the keys that a run holds, in ascending order. */
-@FunctionalInterface
-public interface Hits {
-    void accept(int keyIndex, int row);
-}

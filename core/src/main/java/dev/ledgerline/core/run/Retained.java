@@ -1,6 +1,0 @@
-package dev.ledgerline.core.run;
-
-/** Something decoded that the cache may keep. */
-interface Retained {
-    long retainedBytes();
-}

@@ -1,2 +1,0 @@
-/** What a table is after some slot of its log, and how each entry changes that. */
-package dev.ledgerline.core.state;

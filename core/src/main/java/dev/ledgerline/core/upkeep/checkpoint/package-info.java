@@ -1,0 +1,2 @@
+/** Checkpoints, and how rewritten runs enter the log. */
+package dev.ledgerline.core.upkeep.checkpoint;

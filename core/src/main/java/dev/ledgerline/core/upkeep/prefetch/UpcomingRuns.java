@@ -1,0 +1,134 @@
+package dev.ledgerline.core.upkeep.prefetch;
+
+import dev.ledgerline.core.cluster.Request;
+import dev.ledgerline.core.cluster.Router;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.replay.CompactionPolicy;
+import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.upkeep.checkpoint.Previews;
+import dev.ledgerline.core.upkeep.compaction.Compactor.Size;
+import dev.ledgerline.core.write.merge.MergeObjects;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the runs that are about to become live, for a {@link RunKeeper}. One thread at a time in each of its lanes. */
+final class UpcomingRuns {
+    private static final Duration LIST_EVERY = Duration.ofMillis(500);
+
+    /** The last run that the sequencer showed in one lane. */
+    private static final class Preview {
+        @Nullable
+        RunRef run;
+
+        long nextVisitNanos;
+
+        Preview(long nowNanos) {
+            this.nextVisitNanos = nowNanos;
+        }
+    }
+
+    private final Storage storage;
+    private final Router router;
+    private final String self;
+    private final Preview small;
+    private final Preview large;
+
+    /** By merge and task. */
+    private final Map<RunId, Map<Integer, Change>> results = new HashMap<>();
+
+    private long nextListingNanos;
+
+    UpcomingRuns(TableLog table, Router router, String self) {
+        this.storage = table.storage();
+        this.router = router;
+        this.self = self;
+        this.nextListingNanos = storage.platform().nanoTime();
+        this.small = new Preview(nextListingNanos);
+        this.large = new Preview(nextListingNanos);
+    }
+
+    /** The output of a compaction or checkpoint that the sequencer {@linkplain Previews shows}. It is told once that {@code isReady}. */
+    @Nullable
+    RunRef next(Size lane, TableState state, Predicate<RunId> isReady) {
+        Preview preview = lane == Size.SMALL ? small : large;
+        RunId last = preview.run == null ? null : preview.run.id();
+        boolean isLive = last != null && state.files().holds(last);
+        if ((last == null || isLive || isReady.test(last))
+                && storage.platform().nanoTime() - preview.nextVisitNanos >= 0) {
+            Request.Answer answer =
+                    isDue(lane, state) ? router.tryAsk(state, new Request.Preview(self, lane, last)) : null;
+            if (answer != null && answer.run() != null) {
+                preview.run = answer.run();
+                return preview.run;
+            }
+            preview.run = answer == null || isLive ? null : preview.run;
+            preview.nextVisitNanos =
+                    storage.platform().nanoTime() + (isUrgent(lane) ? 0 : Previews.ASK_EVERY.toNanos());
+        }
+        return isLive ? null : preview.run;
+    }
+
+    /** Whether even a small run costs a plan a request. It is shown only briefly, so each round of the keeper asks. */
+    private boolean isUrgent(Size lane) {
+        return lane == Size.SMALL && storage.runs().isCached();
+    }
+
+    /** This process can tell as well as the sequencer, and so an idle table costs no calls. */
+    private boolean isDue(Size lane, TableState state) {
+        boolean anySize = isUrgent(lane);
+        return (anySize && state.isCheckpointDue())
+                || CompactionPolicy.forFiles(state.files(), id -> true).stream()
+                        .mapToLong(inputs ->
+                                inputs.stream().mapToLong(LiveRun::liveWeight).sum())
+                        .anyMatch(rows -> (anySize || rows >= Previews.FEWEST_ROWS) && Size.of(rows) == lane);
+    }
+
+    /** The results that have been handed in for the open merges. */
+    List<Change> results(TableState state) {
+        results.keySet().removeIf(id -> state.merge(id).isEmpty());
+        if (storage.platform().nanoTime() - nextListingNanos >= 0) {
+            state.merges().forEach(this::list);
+            nextListingNanos = storage.platform().nanoTime() + LIST_EVERY.toNanos();
+        }
+        return results.values().stream()
+                .flatMap(byTask -> byTask.values().stream())
+                .toList();
+    }
+
+    private void list(Entry.MergeOpened merge) {
+        Map<Integer, Change> known = results.computeIfAbsent(merge.id(), id -> new LinkedHashMap<>());
+        if (known.size() == merge.tasks()) {
+            return;
+        }
+        MergeObjects objects = new MergeObjects(storage, merge.id());
+        List<Integer> fresh = objects.finishedTasks(merge.tasks()).stream()
+                .filter(task -> !known.containsKey(task))
+                .toList();
+        Change[] read = new Change[fresh.size()];
+        storage.resources()
+                .cores()
+                .forEachBlocking(read.length, i -> read[i] = stored(objects.resultAhead(fresh.get(i))));
+        IntStream.range(0, read.length).forEach(i -> known.put(fresh.get(i), read[i]));
+    }
+
+    /** Without its inline runs, which need no fetching and would take memory for as long as the merge is open. */
+    private static Change stored(Change result) {
+        return new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
+    }
+
+    private static List<RunRef> stored(List<RunRef> runs) {
+        return runs.stream().filter(run -> !run.isInline()).toList();
+    }
+}

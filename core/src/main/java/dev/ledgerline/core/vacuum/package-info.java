@@ -1,2 +1,0 @@
-/** Finds the data files that no retained version lists, and claims their paths before the files are deleted. */
-package dev.ledgerline.core.vacuum;

@@ -1,0 +1,186 @@
+package dev.ledgerline.core.write.commit;
+
+import dev.ledgerline.api.Position;
+import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.ForgottenPaths;
+import dev.ledgerline.core.log.snapshot.PathSet;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.store.CorruptException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Keeps a commit from adding a file that vacuum may delete, or has deleted. Not thread-safe. */
+final class VacuumCheck {
+    private final TableLog table;
+    private final List<RunRef> addRuns;
+    private final PathSet adds;
+    private final @Nullable Position storedAfter;
+
+    /** The tombstones that are answered for. A later delete of the same file brings a new one. */
+    private final Set<RunId> asked = new HashSet<>();
+
+    /** Those whose files have been looked for. */
+    private @Nullable ForgottenPaths lookedFor;
+
+    private @Nullable String objection;
+
+    /** @param adds the paths of {@code addRuns} */
+    VacuumCheck(TableLog table, List<RunRef> addRuns, PathSet adds, @Nullable Position storedAfter) {
+        this.table = table;
+        this.addRuns = addRuns;
+        this.adds = adds;
+        this.storedAfter = storedAfter;
+    }
+
+    /** Why the adds cannot follow {@code state}, or null if they can. */
+    @Nullable
+    String objectionIn(TableState state) {
+        ForgottenPaths forgotten = unanswered(state);
+        if (forgotten != null) {
+            lookForFiles(
+                    run -> forgotten.rowsIn(table.storage().runs().open(run)),
+                    "which has no file. Vacuum may have deleted it");
+            lookedFor = forgotten;
+        }
+        List<Claim> claims = state.layout().claims();
+        if (claims.isEmpty()) {
+            return objection;
+        }
+        List<Claim> held = held(state);
+        for (Claim tombstone : held) {
+            if (adds.meets(List.of(tombstone.ref()))) {
+                return "The commit adds a path whose delete by vacuum may land again until "
+                        + Instant.ofEpochMilli(heldUntilMillis(tombstone))
+                        + ". Use a new name, or store the file after that time.";
+            }
+        }
+        ask(unasked(state, held));
+        if (adds.meets(
+                refs(claims.stream().filter(claim -> !claim.isTombstone()).toList()))) {
+            return "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.";
+        }
+        return objection;
+    }
+
+    /** Whether {@link #objectionIn} need not ask the store. */
+    boolean isPreparedFor(TableState draft) {
+        return (draft.layout().claims().isEmpty() || unasked(draft, held(draft)).isEmpty())
+                && unanswered(draft) == null;
+    }
+
+    /** The forgotten paths, unless a look or the writer's word has answered for them. */
+    private @Nullable ForgottenPaths unanswered(TableState state) {
+        ForgottenPaths forgotten = state.layout().forgottenPaths();
+        if (forgotten == null || forgotten.equals(lookedFor) || adds.size() == 0) {
+            return null;
+        }
+        boolean areNewer = storedAfter != null
+                && storedAfter.slot() > forgotten.slot()
+                && storedAfter.incarnation().equals(table.positions().incarnation())
+                && table.positions().isIn(state, storedAfter);
+        return areNewer ? null : forgotten;
+    }
+
+    /** A look for a file of these would prove nothing yet. */
+    private List<Claim> held(TableState state) {
+        return state.layout().claims().stream()
+                .filter(claim -> heldUntilMillis(claim) > 0
+                        && heldUntilMillis(claim) > table.clock().earliestMillis())
+                .toList();
+    }
+
+    /** Format 3 stated no holds, so there a tombstone's date must tell. */
+    private long heldUntilMillis(Claim claim) {
+        if (claim.heldUntilMillis() != null) {
+            return claim.heldUntilMillis();
+        }
+        long periodMillis = claim.madeMillis() == null
+                ? 0
+                : table.dataFiles().deletesRepeatWithin().toMillis();
+        return periodMillis == 0 ? 0 : Objects.requireNonNull(claim.madeMillis()) + periodMillis;
+    }
+
+    private List<Claim> unasked(TableState state, List<Claim> held) {
+        return state.layout().claims().stream()
+                .filter(claim -> claim.isTombstone()
+                        && !held.contains(claim)
+                        && adds.size() > 0
+                        && !asked.contains(claim.ref().id()))
+                .toList();
+    }
+
+    private static List<RunRef> refs(List<Claim> claims) {
+        return claims.stream().map(Claim::ref).toList();
+    }
+
+    private void ask(List<Claim> tombstones) {
+        if (tombstones.isEmpty()) {
+            return;
+        }
+        search(tombstones);
+        tombstones.forEach(tombstone -> asked.add(tombstone.ref().id()));
+    }
+
+    private static RoaringBitmap allRows(RunRef run) {
+        return RoaringBitmap.bitmapOfRange(0, run.rows());
+    }
+
+    private void search(List<Claim> tombstones) {
+        Storage storage = table.storage();
+        try {
+            if (adds.meets(refs(tombstones))) {
+                PathSet deleted = new PathSet(
+                        storage,
+                        refs(tombstones).stream()
+                                .filter(tombstone -> !adds.rowsIn(tombstone).isEmpty())
+                                .map(tombstone -> storage.openOnly(tombstone, adds.rowsIn(tombstone)))
+                                .toList());
+                lookForFiles(deleted::rowsIn, "whose file vacuum has deleted");
+            }
+        } catch (CorruptException damage) {
+            if (tombstones.stream().noneMatch(one -> new ClaimCopies(storage).isLostTombstone(one, damage))) {
+                throw damage;
+            }
+            // A tombstone only says which files to look for.
+            lookForFiles(
+                    VacuumCheck::allRows,
+                    "which has no file. Vacuum may have deleted it: its record, " + damage.objectName()
+                            + ", is damaged");
+        }
+    }
+
+    private void lookForFiles(Function<RunRef, RoaringBitmap> rows, String ifAbsent) {
+        String absent = objection == null ? firstAbsent(rows) : null;
+        if (absent != null) {
+            objection = "The commit adds '" + absent + "', " + ifAbsent + ". Store it again, best under a new name.";
+        }
+    }
+
+    private @Nullable String firstAbsent(Function<RunRef, RoaringBitmap> rows) {
+        Storage storage = table.storage();
+        List<MaskedRun> chosen = new ArrayList<>();
+        for (RunRef run : addRuns) {
+            RoaringBitmap ofRun = rows.apply(run);
+            if (!ofRun.isEmpty()) {
+                chosen.add(storage.openOnly(run, ofRun));
+            }
+        }
+        String absent = new FileSearch(storage, table.dataFiles()).anyAbsent(chosen);
+        return absent != null
+                ? absent
+                : new SpareCheck(table, addRuns)
+                        .lackingAmong(chosen, table.head().peek());
+    }
+}

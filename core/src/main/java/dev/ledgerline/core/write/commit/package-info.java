@@ -1,0 +1,2 @@
+/** The rules by which a change becomes a version, or is refused. */
+package dev.ledgerline.core.write.commit;

@@ -1,0 +1,170 @@
+package dev.ledgerline.core.write.merge;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.snapshot.Findings;
+import dev.ledgerline.core.log.snapshot.FoundRows;
+import dev.ledgerline.core.log.snapshot.PathSet;
+import dev.ledgerline.core.log.snapshot.Resolution;
+import dev.ledgerline.core.log.snapshot.Snapshot;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.memory.Loan;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Effort;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.write.commit.Handles;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks the paths of a merge's results up where its requests arrive, which leaves the sequencer only the newest runs to ask.
+ *
+ * <p>A task's removes lie in its own range of paths, so they are looked up as they are handed in. Its adds may lie anywhere,
+ * so all tasks' share one pass at the commit, which also finds a path that two of them name. Thread-safe.
+ */
+public final class Results {
+    private static final Logger LOG = LoggerFactory.getLogger(Results.class);
+
+    /** Dozens of results are read at once. */
+    private static final long MOST_FOUND_BYTES_OF_TASK = 256 << 10;
+
+    private final TableLog table;
+    private final Storage storage;
+
+    public Results(TableLog table) {
+        this.table = table;
+        this.storage = table.storage();
+    }
+
+    /** One task's result, with the rows that it removes. After any trouble, those are left to the commit. */
+    public TaskResult lookUp(Change result) {
+        if (result.removes().isEmpty()) {
+            return TaskResult.of(result);
+        }
+        try {
+            PathSet removes = PathSet.of(storage, result.removes());
+            List<RunRef> runs = storedRuns().toList();
+            Findings findings = storage.resources().cores().inTurn(Effort.bulk(), () -> {
+                removes.search(runs);
+                return Findings.of(FoundRows.NONE, removes.knownIn(runs));
+            });
+            return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null);
+        } catch (LedgerlineException e) {
+            LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
+            return TaskResult.of(result);
+        }
+    }
+
+    /**
+     * Stores all results as one, for whichever sequencer commits them, and returns the number of that object. It decides
+     * nothing: null leaves all to the sequencer, as does any trouble.
+     */
+    public @Nullable Long gatherForSequencer(Entry.MergeOpened merge) {
+        try {
+            List<RunRef> claims = table.head().peek().layout().claims().stream()
+                    .map(Claim::ref)
+                    .toList();
+            return new MergeObjects(storage, merge.id()).writeGathered(gather(merge, claims));
+        } catch (LedgerlineException e) {
+            LOG.debug("Leaving the results of merge {} to the sequencer: {}", merge.id(), e.detail());
+            return null;
+        }
+    }
+
+    /**
+     * All results as one. Refuses the commit if a task lacks a result, or if two results name one path.
+     *
+     * @param records runs beside those of the files, in which the adds are looked up too
+     */
+    TaskResult gather(Entry.MergeOpened merge, List<RunRef> records) {
+        FoundRows.Union removed = new FoundRows.Union();
+        Change change = readAll(merge, removed);
+        try (Loan rows = storage.resources().cache().newLoan()) {
+            FoundRows removes = removed.finish();
+            rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
+            Resolution all = new Resolution(storage, change);
+            fetch(change.adds());
+            all.assume(Findings.of(findDistinct(change.adds(), records), removes));
+            Snapshot files = table.head().peek().files();
+            if (all.removes().probesLeft(files) > 0) {
+                fetch(change.removes());
+            }
+            if (!all.eachRemoveEndsItsOwnRow(files)) {
+                fetch(change.removes());
+                Handles.requireDistinctPaths(storage, change.runs().toList(), "The merge");
+            }
+            List<RunRef> runs =
+                    Stream.concat(files.refs().stream(), records.stream()).toList();
+            return new TaskResult(
+                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)));
+        }
+    }
+
+    /** Hundreds of runs would otherwise be fetched one after another, as a pass meets them. */
+    void fetch(List<RunRef> runs) {
+        if (storage.runs().isCached()) {
+            storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
+                    .fetchEntries(runs.get(i)));
+        }
+    }
+
+    private Change readAll(Entry.MergeOpened merge, FoundRows.Union removed) {
+        MergeObjects objects = new MergeObjects(storage, merge.id());
+        @Nullable Change[] byTask = new Change[merge.tasks()];
+        storage.fetchSideBySide(byTask.length, task -> {
+            TaskResult result = objects.recall(task);
+            if (result != null) {
+                byTask[task] = result.change();
+                if (!result.change().removes().isEmpty()) {
+                    removed.add(
+                            result.findings() == null
+                                    ? FoundRows.NONE
+                                    : result.findings().ofRemoves());
+                }
+            }
+        });
+        List<Integer> missing = IntStream.range(0, byTask.length)
+                .filter(task -> byTask[task] == null)
+                .boxed()
+                .toList();
+        if (!missing.isEmpty()) {
+            throw unfinished(merge, missing);
+        }
+        return Change.concat(Stream.of(byTask).map(Objects::requireNonNull).toList());
+    }
+
+    private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {
+        new MergeObjects(storage, merge.id()).requireNoneLost(missing);
+        return LedgerlineException.conflict(
+                missing.size() + " of the merge's " + merge.tasks() + " tasks have no result yet, such as "
+                        + missing.subList(0, Math.min(10, missing.size()))
+                        + ". Nothing was written. Send the next try with a new Idempotency-Key.",
+                table.head().peek().version());
+    }
+
+    private FoundRows findDistinct(List<RunRef> adds, List<RunRef> records) {
+        List<RunRef> runs = Stream.concat(storedRuns(), records.stream()).toList();
+        List<List<MaskedRun>> slices = Slices.of(storage, adds);
+        FoundRows.Union found = new FoundRows.Union();
+        storage.resources().cores().forEachBlocking(slices.size(), i -> {
+            PathSet paths = new PathSet(storage, slices.get(i));
+            paths.searchInOnePass(runs, repeated -> {
+                throw Handles.namedTwice("The merge", repeated);
+            });
+            found.add(paths.knownIn(runs));
+        });
+        return found.finish();
+    }
+
+    private Stream<RunRef> storedRuns() {
+        return table.head().peek().files().refs().stream().filter(run -> !run.isInline());
+    }
+}

@@ -1,0 +1,2 @@
+/** Writes on their way to the sequencer: commits and merges. */
+package dev.ledgerline.core.write;

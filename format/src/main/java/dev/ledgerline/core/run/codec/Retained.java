@@ -1,0 +1,6 @@
+package dev.ledgerline.core.run.codec;
+
+/** Something decoded that the cache may keep. */
+public interface Retained {
+    long retainedBytes();
+}

@@ -1,0 +1,2 @@
+/** Statements that change rows: DELETE, UPDATE and MERGE. */
+package dev.ledgerline.spark.dml;

@@ -1,0 +1,2 @@
+/** File systems for data files, and checks of what they return. */
+package dev.ledgerline.spark.io;

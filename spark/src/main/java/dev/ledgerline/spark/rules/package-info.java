@@ -1,0 +1,2 @@
+/** Rules for Spark's parser and analyzer. */
+package dev.ledgerline.spark.rules;

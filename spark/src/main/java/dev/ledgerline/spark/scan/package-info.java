@@ -1,0 +1,2 @@
+/** Plans scans, and reads their files. */
+package dev.ledgerline.spark.scan;

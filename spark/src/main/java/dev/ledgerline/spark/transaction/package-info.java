@@ -1,0 +1,2 @@
+/** What a statement has read, and which commits of others it conflicts with. */
+package dev.ledgerline.spark.transaction;

@@ -1,0 +1,2 @@
+/** Writes data files, and commits them. */
+package dev.ledgerline.spark.write;
