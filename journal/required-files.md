@@ -9,7 +9,7 @@ A commit could name a file that was not stored. Each way of losing one had its o
 
 The sequencer looks for every added file, beside the commit's look-ups and before its turn (`RequiredFiles`, `FileSearch`). A merge's are looked for at its commit.
 Up to 32 paths take one round trip. Above 256, the runs are merged by path and each folder is listed. A path that a listing lacks is asked for once more.
-`CopyWatch`, `Format1Entries` and `Store.fileIdentity` are gone. Tombstones stay, since they also stop a delete that is yet to land, and bind exempt tables.
+`CopyWatch`, `Format1Entries` and tombstones stay, since they bind exempt tables too. Tombstones also stop a delete that is yet to land.
 
 The property `requireFiles` states whether the rule holds, and `synth` sets it to `false`. Otherwise it holds if most of 15 live entries have files.
 That sample is taken only for a missing file or a large commit. If it finds no file, the term asks nothing more until half as many paths as were live have come or gone.

@@ -31,6 +31,9 @@ public final class Audit {
         log.binding().requireInForce();
         check.requireRunning();
         check.heedNotices();
+        if (listsSlots) {
+            log.copyWatch().look();
+        }
         if (listsSlots && known.identity() != null && check.requireBase(LogCheck.lastOf(known))) {
             requireNoHoleUpTo(known);
             requireNoHoleAfter(known);

@@ -228,12 +228,16 @@ public final class Takeover {
             head.check()
                     .together(
                             () -> head.check().corroborate(end),
+                            log.copyWatch()::look,
                             () -> isCondemned.set(log.binding().isCondemned()),
                             () -> isHeld.set(log.holds(LogCheck.lastOf(end))));
             fence = isHeld.get() ? fence(end, term.get(), address, isCondemned.get()) : null;
         }
         TableState fenced = fence == null ? null : head.passFence(Objects.requireNonNull(end));
         if (fence != null && fenced != null) {
+            if (fenced.slot() == 0) {
+                log.copyWatch().look();
+            }
             lead(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()), fenced, lastStep);
         } else {
             log.markers().delete(term.get());

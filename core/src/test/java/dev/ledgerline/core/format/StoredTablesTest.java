@@ -6,9 +6,12 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeInfo;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Slot;
@@ -19,8 +22,10 @@ import dev.ledgerline.core.verify.Inspector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -185,6 +190,23 @@ class StoredTablesTest {
 
             store.create("t/" + SampleHistory.path(SampleTable.VACUUMED_FILE));
             assertThat(sample.add(SampleTable.VACUUMED_FILE, 1)).isEqualTo(NEWEST + 1);
+        }
+    }
+
+    @Test
+    void anEntryOldEnoughForFormat1ToHaveVacuumedNeedsItsFileInAnExemptTableToo() {
+        MemoryStore store = SampleTable.unzip(Path.of("src/test/resources/formats/1.zip"));
+        SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path));
+        try (SampleTable sample = SampleTable.open(store)) {
+            sample.table()
+                    .alter(
+                            new TableChange(List.of(), null, Map.of(TableProperties.REQUIRE_FILES, "false")),
+                            CommitOptions.NONE);
+
+            assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE, 1))
+                    .hasMessageContaining("earlier release's vacuum");
+            assertThat(sample.add(9999, Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()))
+                    .isEqualTo(NEWEST + 2);
         }
     }
 

@@ -106,7 +106,7 @@ class ReplacedFolderTest {
     void aCopyWithTheSameLogTakesNoCommitOfAFileThatItLacks() throws IOException {
         swapInACopyWithoutOneFile();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
 
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
@@ -118,7 +118,7 @@ class ReplacedFolderTest {
         swapInACopyWithoutOneFile();
         serving = open();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
     }

@@ -238,6 +238,18 @@ public final class DirectoryStore implements Store {
         }
     }
 
+    /** An inode alone may be used again, or be shared by a link. */
+    @Override
+    public @Nullable String fileIdentity(String name) {
+        Path path = path(name);
+        try {
+            return Files.readAttributes(path, "unix:ino,ctime", NOFOLLOW_LINKS).toString();
+        } catch (IOException failure) {
+            requireAbsent("read", path, failure);
+            return null;
+        }
+    }
+
     @Override
     public String location() {
         return base.toString();

@@ -177,6 +177,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public @Nullable String fileIdentity(String name) {
+        return parent.fileIdentity(prefix + name);
+    }
+
+    @Override
     public boolean keepsVersions() {
         return parent.keepsVersions();
     }

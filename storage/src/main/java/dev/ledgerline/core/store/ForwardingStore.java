@@ -141,6 +141,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public @Nullable String fileIdentity(String name) {
+        return inner.fileIdentity(name);
+    }
+
+    @Override
     public boolean keepsVersions() {
         return inner.keepsVersions();
     }

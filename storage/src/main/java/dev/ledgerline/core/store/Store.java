@@ -167,6 +167,11 @@ public interface Store {
         return storedMillis.isPresent() || size(name) >= 0 ? new Dated(name, storedMillis, null) : null;
     }
 
+    /** What tells an object's file from any copy of it. Null if it is absent, or no file. */
+    default @Nullable String fileIdentity(String name) {
+        return null;
+    }
+
     /** Like {@link #list}, with dates. Null if this store's listings tell none. */
     default @Nullable List<Dated> listDated(String prefix, String startAfter, int limit) {
         return null;
