@@ -61,8 +61,11 @@ class LoadGeneratorTest {
 
     @BeforeEach
     void start() {
-        coordinator = Coordinator.start(
-                CoordinatorConfig.of(store(), folder.resolve("local")).withListen("127.0.0.1:0"));
+        startWith(folder.resolve("local"));
+    }
+
+    private void startWith(Path localDir) {
+        coordinator = Coordinator.start(CoordinatorConfig.of(store(), localDir).withListen("127.0.0.1:0"));
         client = LedgerlineClient.connect(coordinator.url());
     }
 
@@ -262,7 +265,8 @@ class LoadGeneratorTest {
         new Inventory(Stores.open(store()), TABLE).rewind();
 
         assertThat(metadata.list("", "", Integer.MAX_VALUE)).isEqualTo(written);
-        start();
+        // The old local directory knows of the commits that are gone.
+        startWith(folder.resolve("empty"));
         Baseline.require(client.table(TABLE));
         assertThat(Checker.problems(run(load(Removals.USUAL, 1, false)))).isEmpty();
     }
