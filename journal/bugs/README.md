@@ -142,6 +142,7 @@ None of these has a test. They come on top of the known issues that have no link
 - [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
 - [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)
 - [A stale mark stopped the making of spares](stale-mark-stopped-spares.md)
+- [The checks beside writes queued up](checks-beside-writes-queued-up.md)
 - [A followed compaction empties a column that Delta's schema lacks](followed-compaction-empties-a-column.md)
 - [Delta's upkeep deletes an imported table's files](delta-vacuum-after-import.md)
 - [A backup beside Delta's vacuum missed the spares](backup-missed-the-spares.md)

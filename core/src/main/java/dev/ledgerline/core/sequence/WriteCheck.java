@@ -10,7 +10,9 @@ import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.proof.Marker;
 import dev.ledgerline.core.proof.SharedChecks;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Tells whether a sequencer may answer. Its writes succeed even once it has been deposed, and nothing shows when one lands
@@ -25,10 +27,13 @@ final class WriteCheck {
     private final Entry.Fence term;
     private final SlotId fence;
     private final boolean isCondemned;
-    private final SharedChecks<SlotId> shared;
+    private final SharedChecks<Entry.Fence> shared;
+
+    /** The checks ask about this slot, so that one read serves all writes in flight. */
+    private final AtomicReference<SlotId> newestConfirmed;
 
     /** What {@link #lookForDamage} asks, hedged so that the slowest of them seldom outlasts the write. */
-    private final List<SharedChecks<SlotId>.Check> soundness;
+    private final List<SharedChecks<Entry.Fence>.Check> soundness;
 
     WriteCheck(Storage storage, Log log, Head head, Entry.Fence term, SlotId fence, boolean isCondemned) {
         this.isCondemned = isCondemned;
@@ -39,13 +44,15 @@ final class WriteCheck {
         this.marker = head.marker();
         this.term = term;
         this.fence = fence;
+        this.newestConfirmed = new AtomicReference<>(fence);
         this.shared = new SharedChecks<>(storage.platform(), storage.resources().io()::isScarce);
         this.soundness = List.of(
-                shared.newCheck(slot -> log.binding().isKept()),
-                shared.newCheck(log::holds),
-                shared.newCheck(slot -> log.isStored(Math.max(fence.number(), slot.number() - 1))),
-                shared.newCheck(slot -> !log.terms().isReplaced(term.ordinal())),
-                shared.newCheck(slot -> marker.isOfLastTerm(term)));
+                shared.newCheck(same -> log.binding().isKept()),
+                shared.newCheck(same -> log.holds(newestConfirmed())),
+                shared.newCheck(same ->
+                        log.isStored(Math.max(fence.number(), newestConfirmed().number() - 1))),
+                shared.newCheck(same -> !log.terms().isReplaced(term.ordinal())),
+                shared.newCheck(same -> marker.isOfLastTerm(term)));
     }
 
     /**
@@ -98,8 +105,13 @@ final class WriteCheck {
         return isMarked.get() && !marker.isGone(term);
     }
 
+    private SlotId newestConfirmed() {
+        return Objects.requireNonNull(newestConfirmed.get());
+    }
+
     private boolean seemsSound(SlotId confirmed) {
-        SharedChecks<SlotId>.Proof proof = shared.newProof(confirmed, SharedChecks.Haste.BESIDE_WRITE);
+        newestConfirmed.accumulateAndGet(confirmed, (known, own) -> own.number() > known.number() ? own : known);
+        SharedChecks<Entry.Fence>.Proof proof = shared.newProof(term, SharedChecks.Haste.BESIDE_WRITE);
         soundness.forEach(proof::require);
         return proof.await();
     }

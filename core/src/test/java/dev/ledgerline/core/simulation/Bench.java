@@ -56,6 +56,7 @@ final class Bench implements AutoCloseable {
 
     final class Node implements Platform, Peers {
         final FaultyStore store = Bench.this.store.newProcess();
+        final Resources resources;
         final Ledger ledger;
         private final LocalDisk disk = LocalDisk.temporary(1 << 30);
         private final String address;
@@ -68,7 +69,7 @@ final class Bench implements AutoCloseable {
                 store.moveFarAway();
             }
             store.onEveryStep(step -> scheduler.await(latency.apply(step), step));
-            Resources resources = Resources.of(this, new SimulatedCores(this), 512 << 20, disk);
+            this.resources = Resources.of(this, new SimulatedCores(this), 512 << 20, disk);
             this.ledger = new Ledger(Stores.layered(store, resources), resources, this);
         }
 
