@@ -68,6 +68,46 @@ class MergeLookUpsTest {
     }
 
     @Test
+    void theSequencerDoesNotLookTheAddsUpInTheRemovalRecords() {
+        List<String> records = recordRemovalOf("file-5");
+        String merge = open(1);
+        Edit result = new Edit(sizes("file-4", 0, 1000), Set.of());
+        follower.handIn(merge, 0, result);
+        tend();
+
+        assertCommitsWithoutReadingTheTable(sequencer, merge, result)
+                .noneMatch(step -> records.stream().anyMatch(step.name()::endsWith));
+    }
+
+    @ParameterizedTest(name = "committed at the sequencer: {0}")
+    @ValueSource(booleans = {true, false})
+    void lostRemovalRecordsDoNotStopAMerge(boolean atSequencer) {
+        List<String> records = recordRemovalOf("file-5");
+        String merge = open(1);
+        Edit result = new Edit(sizes("file-4", 0, 1000), Set.of());
+        follower.handIn(merge, 0, result);
+        cluster.store.delete(
+                records.stream().map(name -> cluster.logFolder() + name).toList());
+        Stream.of(sequencer, follower)
+                .forEach(node -> node.resources.resources().cache().clear());
+
+        assertThat((atSequencer ? sequencer : follower).table().merges().commit(merge))
+                .isEqualTo(cluster.model.apply(result));
+        follower.assertCurrent();
+    }
+
+    /** Returns the objects of the removal records. */
+    private List<String> recordRemovalOf(String path) {
+        sequencer.commit(Edit.remove(path));
+        sequencer.table().checkpoint(false);
+        List<String> records = sequencer.table().log().current().layout().removals().stream()
+                .flatMap(run -> run.ref().objectNames().stream())
+                .toList();
+        assertThat(records).isNotEmpty();
+        return records;
+    }
+
+    @Test
     void removesAreNotLookedUpAgainAtTheCommit() {
         String merge = open(2);
         follower.handIn(merge, 0, Edit.remove("file-5"));

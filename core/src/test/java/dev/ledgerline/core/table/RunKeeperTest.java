@@ -8,6 +8,8 @@ import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.plan.KeyRange;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Span;
@@ -133,6 +135,29 @@ class RunKeeperTest {
             assertThat(follower.table().log().head().peek().files().storedRuns())
                     .isOne();
             assertThat(steps).noneMatch(step -> step.name().contains("runs/"));
+        }
+    }
+
+    @Test
+    void aFollowerKeepsTheRemovalRecords() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Cluster.Node sequencer = cluster.start("sequencer");
+            Cluster.Node follower = cluster.startFarAway("follower");
+            sequencer.append(3);
+            sequencer.commit(Model.Edit.remove("file-2"));
+            sequencer.table().checkpoint(false);
+            follower.version();
+            while (follower.ledger.warmDue()) {
+                assertThat(follower.resources.resources().disk().heldBytes()).isPositive();
+            }
+            TableLog log = follower.table().log();
+            RunRef records = log.head().peek().layout().removals().get(0).ref();
+            List<StoreStep> steps = follower.store.recordSteps();
+
+            assertThat(log.storage().runs().open(records).entries().advance()).isTrue();
+
+            assertThat(records.isInline()).isFalse();
+            assertThat(steps).isEmpty();
         }
     }
 

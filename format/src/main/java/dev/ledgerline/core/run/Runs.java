@@ -20,6 +20,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The runs in one store: a table's {@code _ledgerline} folder, or a spill. Thread-safe. */
@@ -146,10 +147,19 @@ public final class Runs {
     public boolean fetchEntries(RunRef ref, List<StreamId> streams, int copies) {
         return fetch(ref, isSmall(ref) ? null : new CachedObject.Share(ref.id().toString(), copies, 0), (part, out) -> {
             part.visitAllButBlocks(out);
-            for (StreamId stream : isSmall(ref) ? streams : List.<StreamId>of()) {
+            for (StreamId stream : isSmall(ref) ? withPartitions(streams, part) : List.<StreamId>of()) {
                 IntStream.range(0, part.blockCount()).forEach(block -> part.visitBlock(stream, block, out));
             }
         });
+    }
+
+    /** The index of any column reads the partition values too. */
+    private static List<StreamId> withPartitions(List<StreamId> streams, Part part) {
+        Stream<StreamId> partitions =
+                part.streams().stream().filter(stream -> stream.role() == StreamId.Role.PARTITION);
+        return streams.isEmpty()
+                ? streams
+                : Stream.concat(streams.stream(), partitions).distinct().toList();
     }
 
     /** Like {@link #fetchEntries}, for a run in which searches seldom find anything. */

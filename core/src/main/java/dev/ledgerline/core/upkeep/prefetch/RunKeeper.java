@@ -216,6 +216,10 @@ public final class RunKeeper {
                     .filter(run -> !run.isInline() && Compactor.Size.of(run.rows()) == size)
                     .forEach(run -> wanted.add(new Wanted(run, Need.FILTERS, List.of())));
             storedIndexes(runs, Need.INDEX).forEach(wanted::add);
+            // Every commit looks its adds up in these.
+            DatedRun.refs(state.layout().removals()).stream()
+                    .filter(run -> !run.isInline() && Compactor.Size.of(run.rows()) == size)
+                    .forEach(run -> wanted.add(new Wanted(run, Need.ENTRIES, List.of())));
             keysOf(runs).forEach(wanted::add);
         }
         return wanted;

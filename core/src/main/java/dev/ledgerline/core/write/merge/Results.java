@@ -1,7 +1,9 @@
 package dev.ledgerline.core.write.merge;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.snapshot.Findings;
 import dev.ledgerline.core.log.snapshot.FoundRows;
@@ -12,9 +14,12 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import dev.ledgerline.core.write.commit.Handles;
 import java.util.List;
 import java.util.Objects;
@@ -82,9 +87,25 @@ public final class Results {
     /**
      * All results as one. Refuses the commit if a task lacks a result, or if two results name one path.
      *
-     * @param records runs beside those of the files, in which the adds are looked up too
+     * @param claims runs beside those of the files and the removal records, in which the adds are looked up too
      */
-    TaskResult gather(Entry.MergeOpened merge, List<RunRef> records) {
+    TaskResult gather(Entry.MergeOpened merge, List<RunRef> claims) {
+        List<RunRef> removals = DatedRun.refs(table.head().peek().layout().removals()).stream()
+                .filter(run -> !run.isInline())
+                .toList();
+        try {
+            return gatherIn(
+                    merge, Stream.concat(claims.stream(), removals.stream()).toList());
+        } catch (CorruptException damage) {
+            if (removals.isEmpty()) {
+                throw damage;
+            }
+            // Damaged removal records stop no commit. Any other damage shows again.
+            return gatherIn(merge, claims);
+        }
+    }
+
+    private TaskResult gatherIn(Entry.MergeOpened merge, List<RunRef> records) {
         FoundRows.Union removed = new FoundRows.Union();
         Change change = readAll(merge, removed);
         try (Loan rows = storage.resources().cache().newLoan()) {
@@ -111,8 +132,13 @@ public final class Results {
     /** Hundreds of runs would otherwise be fetched one after another, as a pass meets them. */
     void fetch(List<RunRef> runs) {
         if (storage.runs().isCached()) {
+            // A copy keeps only what its first fetch asks for, and these runs have yet to be indexed.
+            List<StreamId> indexed = IndexedColumn.streamsOf(table.head().peek()).stream()
+                    .flatMap(FacetStreams::all)
+                    .distinct()
+                    .toList();
             storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
-                    .fetchEntries(runs.get(i)));
+                    .fetchEntries(runs.get(i), indexed, 1));
         }
     }
 
