@@ -7,7 +7,7 @@ from typing import Any
 import pyarrow.parquet as pq
 from frames import BOX, to_arrow
 from model import ID, PART, Column, Row, Table
-from programs import Site
+from programs import FailedError, Site
 
 PARTITION = "plain"
 
@@ -34,6 +34,15 @@ class OwnWriter:
         print("A writer of version", self.version, "commits", path)
         self.site.call("POST", f"{self.table.name}/commits", json.dumps({"add": add}), schemaVersion=self.version)
         return file
+
+    def is_refused_without_file(self) -> bool:
+        add = {"path": f"part={PARTITION}/lost.parquet", "size": 500, "partitionValues": {"part": PARTITION}}
+        print("A writer commits a file that is not stored")
+        try:
+            self.site.call("POST", f"{self.table.name}/commits", json.dumps({"add": add}), schemaVersion=self.version)
+        except FailedError as error:
+            return "has no file" in str(error)
+        return False
 
 
 def _physical_names(fields: list[dict[str, Any]], prefix: str) -> dict[str, str]:

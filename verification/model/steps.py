@@ -60,7 +60,7 @@ class Steps:
             columns = [self.add_column, self.rename_column, self.swap_columns, self.drop_column, self.widen_column]
             table = [self.optimize, self.vectors, self.key, self.tag, self.restore, self.rename, self.back_up]
             others = [self.negate, self.insert_missing, self.merge_in_spark, self.commit_own_file, self.append_again]
-            others += [self.merge_events, self.append_folders]
+            others += [self.merge_events, self.append_folders, self.commit_lost_file]
             others += [self.overwrite_partitions, self.replace_where]
             self.deck = [*rows, *rows, *columns, self.widen_column, *table, self.recover, self.checkpoint, *others]
             self.deck += [self.age] if self.ages else []
@@ -105,6 +105,10 @@ class Steps:
             self._note_rows([*self.table.newest.rows, row])
             self.touched = [column for column in self.table.newest.columns if column not in self.writer.columns]
         self.writer = OwnWriter(self.site, self.table)
+
+    def commit_lost_file(self) -> None:
+        if not OwnWriter(self.site, self.table).is_refused_without_file():
+            raise FailedError("A commit was not refused for its missing file.")
 
     def append_again(self) -> None:
         """A deleted row is got back from its removed file, which is refused if that has other names than the table."""

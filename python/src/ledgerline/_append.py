@@ -61,7 +61,14 @@ def append(routes: TableRoutes, rows: pa.Table, options: dict[str, object]) -> i
             del encoded
     paths = [add["path"] for add in adds]
 
+    has_just_looked = _finds_all(folder, paths)
+    headers = {"Ledgerline-Files-Seen": "true"} if has_just_looked else {}
+
     def require_files() -> None:
+        nonlocal has_just_looked
+        if has_just_looked:
+            has_just_looked = False
+            return
         # A writer that may not read the folder goes unchecked.
         with contextlib.suppress(ForbiddenError), store_errors(location):
             if absent := _first_absent(folder, paths):
@@ -69,7 +76,7 @@ def append(routes: TableRoutes, rows: pa.Table, options: dict[str, object]) -> i
 
     body = "".join(json.dumps({"add": add}, ensure_ascii=False) + "\n" for add in adds).encode()
     route = target("/commits", storedAfter=stored_after, schemaVersion=table["version"], **options)
-    request = Request("POST", route, body, is_write=True, is_whole=is_json, before_attempt=require_files)
+    request = Request("POST", route, body, headers, is_write=True, is_whole=is_json, before_attempt=require_files)
     result = routes.send(request).json()
     if not result.get("skipped"):
         # The commit stands, so a store that fails now must not have it repeated. Vacuum deletes a note that is left.
@@ -141,6 +148,13 @@ def _encode(
         **described,
     }
     return add, content
+
+
+def _finds_all(folder: Folder, paths: Sequence[str]) -> bool:
+    """Then the coordinator need not look. A failure is left to the look before the attempt."""
+    with contextlib.suppress(OSError):
+        return len(paths) <= _SAMPLE_FILES and _first_absent(folder, paths) is None
+    return False
 
 
 def _first_absent(folder: Folder, paths: Sequence[str]) -> str | None:

@@ -2,6 +2,7 @@ package dev.ledgerline.client;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.client.transport.Request;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -103,6 +104,11 @@ public final class Actions {
     /** Runs {@code check} before each attempt. If it throws, the effect is that of a {@link #streamed} source that does. */
     public Actions checkedBy(Runnable check) {
         return new Actions(request -> attachTo(request).checkedBy(check));
+    }
+
+    /** Says whether the caller finds every added file before each attempt, which saves the coordinator its own look. */
+    public Actions withFilesSeen(boolean areSeen) {
+        return areSeen ? new Actions(request -> attachTo(request).header(Sender.FILES_SEEN_HEADER, "true")) : this;
     }
 
     Request attachTo(Request request) {

@@ -52,6 +52,18 @@ class RoutesTest {
     }
 
     @Test
+    void aWriterMayVouchForItsFiles() {
+        String table = served.create("vouched");
+        served.send("PATCH " + table, "{\"properties\":{\"requireFiles\":\"true\"}}")
+                .expect(200);
+        String add = adds(0, 1);
+
+        served.send("POST " + table + "/commits", add).problem(409, "conflict");
+        served.send("POST " + table + "/commits", add, "Ledgerline-Files-Seen: true")
+                .expect(200);
+    }
+
+    @Test
     void aPlanHoldsTheFilesThatMayMatchAtItsVersion() {
         String table = served.create("plans");
         served.commit(table, adds(0, 10));

@@ -14,6 +14,7 @@ import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Sent;
+import dev.ledgerline.core.log.snapshot.Findings;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.plan.Planner;
@@ -25,6 +26,7 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.upkeep.prefetch.IndexAhead;
 import dev.ledgerline.core.write.commit.CommitRequest;
+import dev.ledgerline.core.write.commit.EarlyFileSearch;
 import dev.ledgerline.core.write.commit.Handles;
 import dev.ledgerline.core.write.commit.StockAppend;
 import dev.ledgerline.core.write.commit.Write;
@@ -47,6 +49,7 @@ final class Commits {
     private final Planner planner;
     private final Router router;
     private final EarlyLookup earlyLookup;
+    private final EarlyFileSearch earlySearch;
     private final Repeats repeats;
     private final MisplacedFiles misplaced;
 
@@ -54,6 +57,7 @@ final class Commits {
             TableLog table,
             Planner planner,
             EarlyLookup earlyLookup,
+            EarlyFileSearch earlySearch,
             Router router,
             Recovery recovery,
             MisplacedFiles misplaced) {
@@ -64,6 +68,7 @@ final class Commits {
         this.planner = planner;
         this.router = router;
         this.earlyLookup = earlyLookup;
+        this.earlySearch = earlySearch;
         this.repeats = new Repeats(table, recovery);
     }
 
@@ -247,8 +252,10 @@ final class Commits {
             }
             return Pending.done(resultOf(commit.objecting(requireObjection(e, commit.options()))));
         }
+        Supplier<CommitRequest> searched = earlySearch.begin(commit);
         IndexAhead.ahead(storage, planner, state, change.adds());
-        return route(commit, new Request.Commit(commit, earlyLookup.ofCommit(change)));
+        Findings findings = earlyLookup.ofCommit(change);
+        return route(commit, new Request.Commit(searched.get(), findings));
     }
 
     private Pending<CommitResult> route(CommitRequest commit, Request request) {

@@ -33,6 +33,7 @@ import dev.ledgerline.core.upkeep.prefetch.IndexReporter;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import dev.ledgerline.core.verify.IndexCheck;
 import dev.ledgerline.core.verify.Verifier;
+import dev.ledgerline.core.write.commit.EarlyFileSearch;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,6 +55,7 @@ final class OpenTable {
     private final Router router;
     private final Feed feed;
     private final EarlyLookup earlyLookup;
+    private final EarlyFileSearch earlySearch;
     private final TableMaintenance maintenance;
     private final WorkerLeases leases;
     private final Activity activity;
@@ -89,6 +91,7 @@ final class OpenTable {
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
+        this.earlySearch = new EarlyFileSearch(table);
         this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
         this.maintenance = new TableMaintenance(
                 root,
@@ -152,7 +155,8 @@ final class OpenTable {
     }
 
     Commits commits(TableLog pinned) {
-        return new Commits(pinned, planner, earlyLookup, router, recovery, new MisplacedFiles(root, pinned));
+        return new Commits(
+                pinned, planner, earlyLookup, earlySearch, router, recovery, new MisplacedFiles(root, pinned));
     }
 
     KeySets keySets() {

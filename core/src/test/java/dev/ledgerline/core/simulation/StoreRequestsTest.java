@@ -93,7 +93,7 @@ class StoreRequestsTest {
 
     private void commit(Bench.Node node) {
         node.store.objects().create(TableFixture.NAME + "/file-" + files);
-        byte[] add = "{\"add\":{\"path\":\"file-%d\",\"size\":1}}\n"
+        byte[] add = "{\"add\":{\"path\":\"file-%d\",\"size\":500}}\n"
                 .formatted(files++)
                 .getBytes(UTF_8);
         node.ledger.table(TableFixture.NAME).commitLines(add, add.length, CommitOptions.NONE);

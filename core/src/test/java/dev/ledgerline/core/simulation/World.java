@@ -41,7 +41,7 @@ final class World implements AutoCloseable {
     World(long seed) {
         // Random's first draws are alike for neighbouring seeds.
         this.random = new Random(new java.util.SplittableRandom(seed).nextLong());
-        this.scenario = Scenario.draw(random, seed > 100 && seed % 4 != 0);
+        this.scenario = Scenario.draw(random, seed > 100 && seed % 4 != 0, seed % 2 == 0);
         this.network = new Network(this);
         this.truth = new Truth(this);
         this.generations = new Generations(this);

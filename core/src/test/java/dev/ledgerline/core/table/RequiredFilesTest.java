@@ -9,9 +9,11 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A commit needs its files, unless its table has entries alone. */
 class RequiredFilesTest {
+    private static final long SIZE = 500;
+
     private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
     private final Cluster.Node node = cluster.start("a");
 
@@ -37,7 +41,7 @@ class RequiredFilesTest {
 
     private static Edit adds(String prefix, int count) {
         return new Edit(
-                IntStream.range(0, count).boxed().collect(Collectors.toMap(i -> prefix + i, i -> 1L)), Set.of());
+                IntStream.range(0, count).boxed().collect(Collectors.toMap(i -> prefix + i, i -> SIZE)), Set.of());
     }
 
     private void store(Edit edit) {
@@ -58,12 +62,13 @@ class RequiredFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,false", "1,true", "100,true", "5000,false", "5000,true"})
+    @CsvSource({"1,false", "1,true", "10,true", "100,true", "5000,false", "5000,true"})
     void oneAbsentFileRefusesTheCommit(int files, boolean isRemote) {
-        node.append(1);
+        node.commit(adds("real-", 1));
         Cluster.Node other = cluster.start("b");
         if (isRemote) {
             node.store.moveFarAway();
+            other.store.moveFarAway();
         }
         Edit edit = adds("day=1/f", files);
         store(edit);
@@ -81,13 +86,13 @@ class RequiredFilesTest {
         node.append(3);
         CommitOptions first = CommitOptions.NONE.withIdempotencyKey("first");
         CommitOptions second = CommitOptions.NONE.withIdempotencyKey("second");
-        assertLacks("late", () -> node.send(Edit.add("late", 1), first));
-        store(Edit.add("late", 1));
+        assertLacks("late", () -> node.send(Edit.add("late", SIZE), first));
+        store(Edit.add("late", SIZE));
 
-        assertLacks("late", () -> node.send(Edit.add("late", 1), first));
-        assertThat(node.send(Edit.add("late", 1), second)).isEqualTo(4);
+        assertLacks("late", () -> node.send(Edit.add("late", SIZE), first));
+        assertThat(node.send(Edit.add("late", SIZE), second)).isEqualTo(4);
         cluster.store.delete(List.of(cluster.dataFile("late")));
-        assertThat(node.send(Edit.add("late", 1), second)).isEqualTo(4);
+        assertThat(node.send(Edit.add("late", SIZE), second)).isEqualTo(4);
     }
 
     @Test
@@ -96,7 +101,7 @@ class RequiredFilesTest {
         Table table = node.table();
         table.describe(At.newest());
 
-        assertLacks("x", () -> node.send(Edit.add("x", 1), CommitOptions.NONE.withStoredAfter(table.position())));
+        assertLacks("x", () -> node.send(Edit.add("x", SIZE), CommitOptions.NONE.withStoredAfter(table.position())));
     }
 
     @Test
@@ -119,10 +124,10 @@ class RequiredFilesTest {
     @Test
     void aTableOfEntriesAloneIsSoonAskedNothing() {
         send(adds("entry-", 100));
-        send(Edit.add("entry-a", 1));
+        send(Edit.add("entry-a", SIZE));
         List<StoreStep> steps = node.store.recordSteps();
 
-        IntStream.range(0, 20).forEach(i -> send(Edit.add("entry-b" + i, 1)));
+        IntStream.range(0, 20).forEach(i -> send(Edit.add("entry-b" + i, SIZE)));
 
         assertThat(node.version()).isEqualTo(22);
         assertThat(steps).noneMatch(step -> step.name().startsWith("t/entry-"));
@@ -131,11 +136,11 @@ class RequiredFilesTest {
     @Test
     void itNeedsFilesOnceMostOfItsEntriesHaveThem() {
         send(adds("entry-", 100));
-        send(Edit.add("entry-a", 1));
+        send(Edit.add("entry-a", SIZE));
         store(adds("real-", 300));
         send(adds("real-", 300));
 
-        assertLacks("x", () -> send(Edit.add("x", 1)));
+        assertLacks("x", () -> send(Edit.add("x", SIZE)));
     }
 
     @Test
@@ -144,11 +149,11 @@ class RequiredFilesTest {
         state("false");
         send(adds("entry-", 100));
         state(null);
-        send(Edit.add("entry-a", 1));
+        send(Edit.add("entry-a", SIZE));
 
         node.table().restore(1, CommitOptions.NONE);
 
-        assertLacks("x", () -> send(Edit.add("x", 1)));
+        assertLacks("x", () -> send(Edit.add("x", SIZE)));
     }
 
     @Test
@@ -156,28 +161,113 @@ class RequiredFilesTest {
         node.append(5);
         cluster.store.delete(List.of(cluster.dataFile("file-1"), cluster.dataFile("file-5")));
 
-        assertLacks("x", () -> send(Edit.add("x", 1)));
+        assertLacks("x", () -> send(Edit.add("x", SIZE)));
     }
 
     @Test
     void thePropertyDecidesEitherWay() {
         state("true");
-        assertLacks("first", () -> send(Edit.add("first", 1)));
-        store(Edit.add("first", 1));
-        send(Edit.add("first", 1));
+        assertLacks("first", () -> send(Edit.add("first", SIZE)));
+        store(Edit.add("first", SIZE));
+        send(Edit.add("first", SIZE));
 
         state("false");
         List<StoreStep> steps = node.store.recordSteps();
 
-        assertThat(send(Edit.add("later", 1))).isEqualTo(4);
+        assertThat(send(Edit.add("later", SIZE))).isEqualTo(4);
         assertThat(steps).noneMatch(step -> step.name().equals("t/later"));
         assertRefused(ErrorCode.BAD_REQUEST, () -> state("no"));
     }
 
     @Test
+    void placeholdersMayFollowRealFilesAndDoNotLiftTheRule() {
+        node.commit(adds("real-", 2));
+
+        IntStream.range(0, 10).forEach(i -> send(Edit.add("placeholder-" + i, 11)));
+
+        assertLacks("x", () -> send(Edit.add("x", 12)));
+    }
+
+    @Test
+    void aPlaceholderAmongStoredOnesNeedsItsFileOnlyWhereTheLookIsFree() {
+        node.commit(Edit.add("stored", 1));
+        assertLacks("x", () -> send(Edit.add("x", 1)));
+
+        node.store.moveFarAway();
+        List<StoreStep> steps = node.store.recordSteps();
+        assertThat(send(Edit.add("x", 1))).isEqualTo(2);
+        assertThat(looksAt("x", steps)).isEmpty();
+
+        state("true");
+        assertLacks("y", () -> send(Edit.add("y", 1)));
+    }
+
+    @Test
+    void theReceiverLooksInTheSequencersPlace() {
+        node.commit(adds("real-", 1));
+        node.store.moveFarAway();
+        Cluster.Node receiver = cluster.startRemote("b");
+        receiver.version();
+        store(Edit.add("new", SIZE));
+        List<StoreStep> received = receiver.store.recordSteps();
+        List<StoreStep> sequenced = node.store.recordSteps();
+
+        assertThat(receiver.send(Edit.add("new", SIZE), CommitOptions.NONE)).isEqualTo(2);
+
+        assertThat(looksAt("new", received)).hasSize(1);
+        assertThat(looksAt("new", sequenced)).isEmpty();
+        assertLacks("x", () -> receiver.send(Edit.add("x", SIZE), CommitOptions.NONE));
+    }
+
+    @Test
+    void aReceiverThatCannotLookLeavesItToTheSequencer() {
+        node.commit(adds("real-", 1));
+        node.store.moveFarAway();
+        Cluster.Node receiver = cluster.startRemote("b");
+        receiver.version();
+        receiver.store.failAlways(Kind.READ.of("t/x"));
+
+        assertLacks("x", () -> receiver.send(Edit.add("x", SIZE), CommitOptions.NONE));
+    }
+
+    @Test
+    void aWriterThatHasJustSeenItsFilesPaysForNoLook() {
+        node.commit(adds("real-", 1));
+        store(Edit.add("new", SIZE));
+        List<StoreStep> steps = node.store.recordSteps();
+
+        node.send(Edit.add("new", SIZE), CommitOptions.NONE.withSender(Sender.UNKNOWN.havingSeenFiles(true)));
+
+        assertThat(looksAt("new", steps)).isEmpty();
+    }
+
+    @Test
+    void neighboursTakeOneListingUntilOneHasBeenInVain() {
+        node.commit(adds("real-", 1));
+        node.store.moveFarAway();
+        store(adds("near/", 10));
+        store(adds("far/", 400));
+        List<StoreStep> steps = node.store.recordSteps();
+
+        send(adds("near/", 10));
+        send(adds("far/", 10));
+        send(adds("far/", 10));
+
+        assertThat(looksAt("near/", steps)).extracting(StoreStep::kind).containsExactly(Kind.LIST);
+        assertThat(looksAt("far/", steps)).filteredOn(Kind.LIST.of("")).hasSize(1);
+    }
+
+    private List<StoreStep> looksAt(String path, List<StoreStep> steps) {
+        String start = cluster.dataFile(path);
+        return List.copyOf(steps).stream()
+                .filter(step -> step.kind() != Kind.ANSWER && step.name().startsWith(start))
+                .toList();
+    }
+
+    @Test
     @KnownBug(value = "write-across-a-replaced-folder", failsWith = "the refusal of a deleted file")
     void theFirstFileOfAnEmptyTableIsMissedToo() {
-        assertThat(catchThrowable(() -> send(Edit.add("first", 1))))
+        assertThat(catchThrowable(() -> send(Edit.add("first", SIZE))))
                 .as("the refusal of a deleted file")
                 .isNotNull();
     }

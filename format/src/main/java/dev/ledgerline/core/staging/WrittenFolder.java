@@ -8,6 +8,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -46,6 +47,31 @@ public final class WrittenFolder {
         this.folder = folder;
     }
 
+    /**
+     * What guards one commit.
+     *
+     * @param seesAll whether every file was found, and is looked for again before each later attempt
+     */
+    public record Guard(boolean seesAll, Runnable beforeAttempt) {}
+
+    /** For a commit that is about to be sent. A small write takes its first look now, and any failure is left to its attempts. */
+    public Guard guard(Paths written) {
+        long files = countOf(written);
+        boolean seesAll;
+        try {
+            seesAll = files <= SAMPLE && firstAbsent(written.files(), files, false) == null;
+        } catch (LedgerlineException e) {
+            LOG.debug("Leaving the look to the attempt: {}", e.detail());
+            seesAll = false;
+        }
+        AtomicBoolean hasJustLooked = new AtomicBoolean(seesAll);
+        return new Guard(seesAll, () -> {
+            if (!hasJustLooked.getAndSet(false)) {
+                requireHolds(written);
+            }
+        });
+    }
+
     /** For each attempt to commit. A writer that may not read the folder goes unchecked. */
     public void requireHolds(Paths written) {
         String remedy = "This attempt to commit was not sent.";
@@ -74,16 +100,21 @@ public final class WrittenFolder {
 
     private void require(Paths written, ErrorCode code, String remedy) {
         List<String> notes = written.notes().stream().sorted().toList();
-        AtomicLong files = new AtomicLong();
-        written.forEach(path -> files.incrementAndGet());
-        boolean isSampled = files.get() > SAMPLE && firstAbsent(notes::forEach, notes.size(), true) == null;
-        String absent = firstAbsent(written.files(), files.get(), isSampled);
+        long files = countOf(written);
+        boolean isSampled = files > SAMPLE && firstAbsent(notes::forEach, notes.size(), true) == null;
+        String absent = firstAbsent(written.files(), files, isSampled);
         if (absent != null) {
             throw new LedgerlineException(
                     code,
                     "The folder %s lacks the file %s of this write. The folder was replaced, or vacuum took the file. %s"
                             .formatted(folder.location(), absent, remedy));
         }
+    }
+
+    private static long countOf(Paths written) {
+        AtomicLong files = new AtomicLong();
+        written.forEach(path -> files.incrementAndGet());
+        return files.get();
     }
 
     /** A sample has the first name, the last, and others at even steps. */

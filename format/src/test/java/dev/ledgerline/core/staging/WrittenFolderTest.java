@@ -55,6 +55,25 @@ class WrittenFolderTest {
         assertThatCode(() -> folder.requireStillHolds(written)).doesNotThrowAnyException();
     }
 
+    @Test
+    void aGuardVouchesOnlyForFilesThatItHasAllFoundAndLooksAgainForARetry() {
+        WrittenFolder.Paths written = written(64, 1);
+        WrittenFolder.Guard guard = folder.guard(written);
+        assertThat(guard.seesAll()).isTrue();
+        List<StoreStep> steps = store.recordSteps();
+        guard.beforeAttempt().run();
+        assertThat(steps).isEmpty();
+
+        store.delete(List.of("file-17"));
+
+        assertThatThrownBy(guard.beforeAttempt()::run).hasMessageContaining("file-17");
+        assertThat(folder.guard(written).seesAll()).isFalse();
+        assertThatThrownBy(folder.guard(written).beforeAttempt()::run).hasMessageContaining("file-17");
+        assertThat(folder.guard(written(65, 1)).seesAll()).isFalse();
+        store.failAlways(Kind.READ.of("file"));
+        assertThat(folder.guard(written(1, 1)).seesAll()).isFalse();
+    }
+
     private WrittenFolder.Paths written(int files, int notes) {
         return new WrittenFolder.Paths(stored("file-", files)::forEach, stored("note-", notes));
     }

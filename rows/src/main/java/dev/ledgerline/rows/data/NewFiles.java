@@ -40,7 +40,8 @@ public final class NewFiles {
 
     /** Actions that add these files, and are sent only while the table's folder has them. */
     public Actions guard(Actions actions) {
-        return actions.checkedBy(() -> writtenFolder.requireHolds(paths()));
+        WrittenFolder.Guard guard = writtenFolder.guard(paths());
+        return actions.checkedBy(guard.beforeAttempt()).withFilesSeen(guard.seesAll());
     }
 
     /** To be called once the files are committed. */

@@ -6,6 +6,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.table.CommitUpload;
 import dev.ledgerline.core.table.Table;
@@ -119,7 +120,8 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 query.optionalNumber("schemaVersion"),
                 query.flag("byRow"),
                 query.optionalNames("mergeKey"),
-                ClientFeatures.sender(exchange));
+                ClientFeatures.sender(exchange)
+                        .havingSeenFiles("true".equals(exchange.header(Sender.FILES_SEEN_HEADER))));
     }
 
     static @Nullable String keyOf(Exchange exchange) {

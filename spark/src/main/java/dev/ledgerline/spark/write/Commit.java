@@ -116,7 +116,11 @@ public record Commit(
         Lock turn = memory.turnToCommit(effect.passesOwn());
         turn.lock();
         try {
-            Actions checked = folder == null ? actions : actions.checkedBy(() -> folder.requireHolds(newFiles()));
+            Actions checked = actions;
+            if (folder != null) {
+                WrittenFolder.Guard guard = folder.guard(newFiles());
+                checked = actions.checkedBy(guard.beforeAttempt()).withFilesSeen(guard.seesAll());
+            }
             CommitOptions stated = effect.after(memory, table).stateIn(options);
             CommitResult result = batch == null
                     ? table.client().commitForResult(checked, stated)

@@ -107,6 +107,11 @@ public record CommitRequest(
                 : new CommitRequest(tableId, change, options, key, write, how, checkedSlot);
     }
 
+    CommitRequest withFilesSeen() {
+        CommitOptions seen = options.withSender(options.sender().havingSeenFiles(true));
+        return new CommitRequest(tableId, change, seen, key, write, sent, checkedSlot);
+    }
+
     private CommitRequest as(Write kind, Change actions) {
         return new CommitRequest(tableId, actions, options, key, kind, sent, null);
     }

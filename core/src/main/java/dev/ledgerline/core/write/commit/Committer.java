@@ -224,12 +224,10 @@ public final class Committer {
             outcome.notePrepared();
         }
 
-        /** Begins the look, once. A coordinator has just opened the files of a stock writer. */
+        /** Begins the look, once. */
         private RequiredFiles.Look lookForFiles(TableState state) {
             if (look == null) {
-                look = request.write() instanceof Write.Stock
-                        ? RequiredFiles.Look.NONE
-                        : requiredFiles.begin(change, state);
+                look = requiredFiles.begin(request, state);
             }
             return look;
         }

@@ -18,19 +18,34 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds an entry whose file a folder lacks. A few paths are asked for in one round trip. Many are taken in the order of
  * their names, across all runs, so that one page of a listing settles hundreds. Thread-safe.
  */
 final class FileSearch {
+    private static final Logger LOG = LoggerFactory.getLogger(FileSearch.class);
+
     /** Up to here, each path gets a request and a thread of its own. */
     static final int FEW_PATHS = 32;
 
     /** Up to here, a few rounds of requests cost less than listings of a folder that may be huge. */
     private static final int UNLISTED_PATHS = 256;
+
+    /** One listing answers sooner than the slowest of this many requests. */
+    private static final int WORTH_A_LISTING = 4;
+
+    private static final int SHORT_PAGE = 200;
+    private static final long QUICK_LISTING_NANOS = 150_000_000;
+
+    /** After a short listing that did not help, this many searches do without. */
+    private static final int UNLISTED_SEARCHES = 200;
 
     private static final int PATHS_PER_GROUP = 2000;
     private static final int GROUPS_AT_ONCE = 16;
@@ -39,6 +54,7 @@ final class FileSearch {
 
     private final Storage storage;
     private final Store folder;
+    private final AtomicLong unlistedSearches = new AtomicLong();
 
     FileSearch(Storage storage, Store folder) {
         this.storage = storage;
@@ -48,9 +64,15 @@ final class FileSearch {
     /** The path of an entry without a file, or null if each has one. Those under an imported root are passed over. */
     @Nullable
     String anyAbsent(List<MaskedRun> runs) {
+        return anyAbsent(runs, size -> true);
+    }
+
+    /** The same among the entries that state one of {@code sizes}. */
+    @Nullable
+    String anyAbsent(List<MaskedRun> runs, LongPredicate sizes) {
         long rows = runs.stream().mapToLong(MaskedRun::liveRows).sum();
         if (rows <= UNLISTED_PATHS) {
-            return askForEach(nextPaths(new KeyMerge(runs, 0), Long.MAX_VALUE));
+            return askForEach(notInShortListing(nextPaths(new KeyMerge(runs, 0), sizes, Long.MAX_VALUE)));
         }
         MemoryBudget memory = storage.resources().memory();
         long readAheadBytes = PathSet.readAheadBytes(storage, runs.size());
@@ -64,24 +86,59 @@ final class FileSearch {
             List<String> round;
             String absent;
             do {
-                round = nextPaths(entries, roundBytes);
+                round = nextPaths(entries, sizes, roundBytes);
                 absent = listForAll(round);
             } while (absent == null && !round.isEmpty());
             return absent;
         }
     }
 
-    private static List<String> nextPaths(KeyMerge entries, long mostBytes) {
+    private static List<String> nextPaths(KeyMerge entries, LongPredicate sizes, long mostBytes) {
         List<String> paths = new ArrayList<>();
         for (long bytes = 0; bytes < mostBytes && entries.advance(); ) {
             EntryCursor entry = entries.cursor();
             String path = entry.path();
-            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(path)) {
+            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(path) && sizes.test(entry.size())) {
                 paths.add(path);
                 bytes += entry.pathLength() + OVERHEAD_BYTES_PER_PATH;
             }
         }
         return paths;
+    }
+
+    /** A writer's names are often neighbours, or their folder is small. */
+    private List<String> notInShortListing(List<String> sorted) {
+        if (!folder.isRemote()
+                || sorted.size() < WORTH_A_LISTING
+                || sorted.size() > FEW_PATHS
+                || unlistedSearches.getAndDecrement() > 0) {
+            return sorted;
+        }
+        String first = sorted.get(0);
+        String beforeFirst = first.substring(0, first.offsetByCodePoints(first.length(), -1));
+        String prefix = commonPrefix(beforeFirst, sorted.get(sorted.size() - 1));
+        if (prefix.isEmpty()) {
+            return sorted;
+        }
+        long startNanos = storage.platform().nanoTime();
+        List<String> rest = new ArrayList<>(sorted);
+        try {
+            rest.removeAll(folder.list(prefix, prefix.equals(beforeFirst) ? "" : beforeFirst, SHORT_PAGE));
+        } catch (LedgerlineException e) {
+            LOG.debug("Asking for each file: {}", e.detail());
+        }
+        if (!rest.isEmpty() || storage.platform().nanoTime() - startNanos > QUICK_LISTING_NANOS) {
+            unlistedSearches.set(UNLISTED_SEARCHES);
+        }
+        return rest;
+    }
+
+    private static String commonPrefix(String one, String other) {
+        int end = 0;
+        while (end < one.length() && end < other.length() && one.codePointAt(end) == other.codePointAt(end)) {
+            end = one.offsetByCodePoints(end, 1);
+        }
+        return one.substring(0, end);
     }
 
     private @Nullable String askForEach(List<String> paths) {

@@ -13,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Picks a few live entries, evenly spread. */
 final class LiveSample {
     /** @param isImported whether its file lies under the table's imported root */
-    record File(String path, boolean isImported) {}
+    record File(String path, long size, boolean isImported) {}
 
     private LiveSample() {}
 
@@ -43,7 +43,7 @@ final class LiveSample {
         }
         List<File> sample = new ArrayList<>();
         for (EntryCursor entry = run.run().entries(chosen); entry.advance(); ) {
-            sample.add(new File(entry.path(), (entry.flags() & RowBatch.EXTERNAL) != 0));
+            sample.add(new File(entry.path(), entry.size(), (entry.flags() & RowBatch.EXTERNAL) != 0));
         }
         return sample;
     }

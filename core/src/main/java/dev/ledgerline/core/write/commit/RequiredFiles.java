@@ -13,21 +13,33 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a commit from adding a file that the table's folder lacks. The property {@link TableProperties#REQUIRE_FILES} says
- * whether that rule holds. Without it, it holds if most live entries have their files. Thread-safe.
+ * whether that rule holds. Without it, it holds if most live entries have their files.
+ *
+ * <p>An entry that states too small a size for Parquet is a placeholder, and has no rows to lose. It is not worth a round
+ * trip, and in a directory it needs its file only if most placeholders have theirs. Thread-safe.
  */
 final class RequiredFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(RequiredFiles.class);
     private static final int SAMPLED_FILES = 15;
+
+    /** Two marks and the footer's length. */
+    private static final int LEAST_PARQUET_BYTES = 12;
 
     private final TableLog table;
     private final Storage storage;
+    private final FileSearch search;
 
     /** How many more paths may come or go before a table that was found to have entries alone is sampled again. */
     private final AtomicLong exemptPaths = new AtomicLong();
@@ -35,6 +47,7 @@ final class RequiredFiles {
     RequiredFiles(TableLog table) {
         this.table = table;
         this.storage = table.storage();
+        this.search = new FileSearch(storage, table.dataFiles());
     }
 
     /** A look that has begun. */
@@ -46,12 +59,13 @@ final class RequiredFiles {
         String await();
     }
 
-    Look begin(Change change, TableState state) {
-        String stated = state.definition().properties().get(TableProperties.REQUIRE_FILES);
+    Look begin(CommitRequest request, TableState state) {
+        Change change = request.change();
+        String stated = statedIn(state);
         boolean isStated = "true".equals(stated);
         boolean isExempt =
                 exemptPaths.addAndGet(-pathsOf(change)) > 0 || state.files().liveFiles() == 0;
-        if (change.addCount() == 0 || "false".equals(stated) || (isExempt && !isStated)) {
+        if (!mayNeedLook(request, state) || (isExempt && !isStated)) {
             return Look.NONE;
         }
         boolean areFew = change.addCount() <= FileSearch.FEW_PATHS;
@@ -60,13 +74,39 @@ final class RequiredFiles {
                 : storage.resources().cores();
         Future<Optional<String>> look = cores.submitBlocking(() -> {
             if (isStated) {
-                return Optional.ofNullable(anyAbsent(change));
+                return Optional.ofNullable(anyAbsent(change, soughtSizes(state)));
             } else if (areFew) {
                 return Optional.ofNullable(lookBeforeSampling(change, state));
             }
-            return Optional.ofNullable(hasFiles(state, change) ? anyAbsent(change) : null);
+            return Optional.ofNullable(lookAfterSampling(change, state));
         });
         return () -> Cores.await(look).map(this::objectionTo).orElse(null);
+    }
+
+    /** A coordinator has just opened the files of a stock writer. */
+    static boolean mayNeedLook(CommitRequest request, TableState state) {
+        return request.change().addCount() > 0
+                && !(request.write() instanceof Write.Stock)
+                && !request.options().sender().sawFiles()
+                && !"false".equals(statedIn(state));
+    }
+
+    private static @Nullable String statedIn(TableState state) {
+        return state.definition().properties().get(TableProperties.REQUIRE_FILES);
+    }
+
+    /** Whether the change has every file that any sample could make it need. */
+    boolean hasAll(Change change, TableState state) {
+        return anyAbsent(change, soughtSizes(state)) == null;
+    }
+
+    private LongPredicate soughtSizes(TableState state) {
+        boolean areAll = !table.dataFiles().isRemote() || "true".equals(statedIn(state));
+        return size -> areAll || !isPlaceholder(size);
+    }
+
+    private static boolean isPlaceholder(long size) {
+        return size < LEAST_PARQUET_BYTES;
     }
 
     /** For a change whose paths are not known here, such as a restore. */
@@ -82,33 +122,42 @@ final class RequiredFiles {
 
     /** So a commit that has its files pays for no sample. */
     private @Nullable String lookBeforeSampling(Change change, TableState state) {
-        String absent;
         try {
-            absent = anyAbsent(change);
-        } catch (LedgerlineException e) {
-            if (hasFiles(state, change)) {
-                throw e;
+            if (hasAll(change, state)) {
+                return null;
             }
-            return null;
+        } catch (LedgerlineException e) {
+            LOG.debug("Sampling the table, whose folder may be out of reach: {}", e.detail());
         }
-        return absent != null && hasFiles(state, change) ? absent : null;
+        return lookAfterSampling(change, state);
     }
 
-    private @Nullable String anyAbsent(Change change) {
-        return new FileSearch(storage, table.dataFiles()).anyAbsent(storage.openWhole(change.adds()));
-    }
-
-    private boolean hasFiles(TableState state, Change next) {
+    private @Nullable String lookAfterSampling(Change change, TableState state) {
         List<LiveSample.File> sample = LiveSample.of(storage, state.files(), SAMPLED_FILES);
-        AtomicInteger stored = new AtomicInteger();
+        Set<LiveSample.File> stored = ConcurrentHashMap.newKeySet();
         storage.fetchSideBySide(sample.size(), i -> {
             if (isStored(sample.get(i), state.definition().root())) {
-                stored.incrementAndGet();
+                stored.add(sample.get(i));
             }
         });
-        boolean hasFiles = 2 * stored.get() > sample.size();
-        exemptPaths.set(stored.get() == 0 ? state.files().liveFiles() / 2 - pathsOf(next) : 0);
-        return hasFiles;
+        exemptPaths.set(stored.isEmpty() ? state.files().liveFiles() / 2 - pathsOf(change) : 0);
+        List<LiveSample.File> placeholders =
+                sample.stream().filter(file -> isPlaceholder(file.size())).toList();
+        List<LiveSample.File> others =
+                sample.stream().filter(file -> !isPlaceholder(file.size())).toList();
+        boolean placeholdersDo = areMostly(placeholders, stored);
+        boolean othersDo = others.isEmpty() ? placeholdersDo : areMostly(others, stored);
+        return placeholdersDo || othersDo
+                ? anyAbsent(change, soughtSizes(state).and(size -> isPlaceholder(size) ? placeholdersDo : othersDo))
+                : null;
+    }
+
+    private static boolean areMostly(List<LiveSample.File> files, Set<LiveSample.File> stored) {
+        return 2 * files.stream().filter(stored::contains).count() > files.size();
+    }
+
+    private @Nullable String anyAbsent(Change change, LongPredicate sizes) {
+        return search.anyAbsent(storage.openWhole(change.adds()), sizes);
     }
 
     private static long pathsOf(Change change) {
