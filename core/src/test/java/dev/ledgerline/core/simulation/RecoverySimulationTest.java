@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Backups and recoveries under the simulation's faults. {@code -Dseeds=1-1000} runs others, and one seed prints its trace. */
 class RecoverySimulationTest {
     private static final String SEEDS = System.getProperty("seeds", "1-24");
+    private static final int ROUNDS = 2;
 
     @Test
     void nothingConfirmedIsLostAndNoVersionLacksAFile() {
@@ -35,7 +36,8 @@ class RecoverySimulationTest {
         System.out.println("Seeds " + SEEDS + ": " + counts);
         if (System.getProperty("seeds") == null) {
             assertThat(counts).containsKeys("vacuumed beside a backup", "FREEZE", "CRASH", "POWER_LOSS");
-            assertThat(counts.get("recovered")).isGreaterThan(48);
+            // Each round of each seed ends with one recovery that no fault meets.
+            assertThat(counts.get("recovered") - 24 * ROUNDS).as("recoveries under faults").isGreaterThan(24);
         }
     }
 
@@ -47,6 +49,13 @@ class RecoverySimulationTest {
         // The faults aim at this table, and the referee follows it.
         world.network.request(inspector, ledger -> ledger.create(TableFixture.NAME, world.scenario.table()));
         Recovering recovering = new Recovering(world);
+        // In the first round, many recoveries come before any backup has finished.
+        for (int round = 0; round < ROUNDS; round++) {
+            playRound(world, recovering, inspector);
+        }
+    }
+
+    private static void playRound(World world, Recovering recovering, Machine inspector) {
         AtomicBoolean loaded = new AtomicBoolean(true);
         repeat(world, "writer0", 300, loaded, recovering::write);
         repeat(world, "writer1", 300, loaded, recovering::write);
