@@ -20,6 +20,7 @@ import dev.ledgerline.core.table.Merges;
 import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.verify.Inspector;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -181,7 +182,7 @@ class StoredTablesTest {
     @Test
     void aPathThatFormat1HasVacuumedNeedsItsFileWhateverItsDate() {
         MemoryStore store = SampleTable.unzip(Path.of("src/test/resources/formats/1.zip"));
-        SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path));
+        SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path, ByteBuffer.allocate(1)));
         try (SampleTable sample = SampleTable.open(store)) {
             assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE, 1))
                     .hasMessageContaining("has no file");

@@ -37,7 +37,9 @@ class RecoverySimulationTest {
         if (System.getProperty("seeds") == null) {
             assertThat(counts).containsKeys("vacuumed beside a backup", "FREEZE", "CRASH", "POWER_LOSS");
             // Each round of each seed ends with one recovery that no fault meets.
-            assertThat(counts.get("recovered") - 24 * ROUNDS).as("recoveries under faults").isGreaterThan(24);
+            assertThat(counts.get("recovered") - 24 * ROUNDS)
+                    .as("recoveries under faults")
+                    .isGreaterThan(24);
         }
     }
 

@@ -16,6 +16,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Model.Edit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -167,7 +168,7 @@ class ReplacedFolderTest {
     }
 
     private void storeFiles(String... paths) {
-        Stream.of(paths).forEach(path -> store.create(NAME + "/" + path));
+        Stream.of(paths).forEach(path -> store.create(NAME + "/" + path, ByteBuffer.allocate(1)));
     }
 
     private Ledger open() {

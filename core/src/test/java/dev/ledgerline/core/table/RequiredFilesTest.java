@@ -15,6 +15,7 @@ import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ class RequiredFilesTest {
     }
 
     private void store(Edit edit) {
-        edit.adds().keySet().forEach(path -> cluster.store.create(cluster.dataFile(path)));
+        edit.adds().keySet().forEach(path -> cluster.store.create(cluster.dataFile(path), ByteBuffer.allocate(1)));
     }
 
     private long send(Edit edit) {
@@ -186,6 +187,14 @@ class RequiredFilesTest {
         IntStream.range(0, 10).forEach(i -> send(Edit.add("placeholder-" + i, 11)));
 
         assertLacks("x", () -> send(Edit.add("x", 12)));
+    }
+
+    @Test
+    void emptyFilesDoNotBringTheRule() {
+        cluster.store.create(cluster.dataFile("empty"));
+        send(Edit.add("empty", SIZE));
+
+        assertThat(send(Edit.add("x", SIZE))).isEqualTo(2);
     }
 
     @Test

@@ -172,10 +172,10 @@ final class RequiredFiles {
                 || isIn(() -> Stores.open(root), file.path());
     }
 
-    /** False too if the store takes no such name, or does not let coordinators see data files. */
+    /** False too for an empty file, which has no rows, and if the store takes no such name or hides data files from coordinators. */
     private static boolean isIn(Supplier<Store> folder, String path) {
         try {
-            return folder.get().size(path) >= 0;
+            return folder.get().size(path) > 0;
         } catch (LedgerlineException e) {
             if (e.code().status() < 500 || (e instanceof StoreException failure && failure.isDenied())) {
                 return false;
