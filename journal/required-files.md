@@ -7,12 +7,27 @@ A commit could name a file that was not stored. Each way of losing one had its o
 
 ## The design
 
-The sequencer looks for every added file, beside the commit's look-ups and before its turn (`RequiredFiles`, `FileSearch`). A merge's are looked for at its commit.
-Up to 32 paths take one round trip. Above 256, the runs are merged by path and each folder is listed. A path that a listing lacks is asked for once more.
+Every added file is looked for once, before the commit's turn (`RequiredFiles`, `FileSearch`), by the first of these that finds them all:
+
+1. Ledgerline's writers, which looked anyway, and now say so in a header. Above 64 files they sample, and so say nothing. Nor does one that may not read the folder.
+2. On S3, the coordinator that receives a commit of up to 32 files, beside its look-ups (`EarlyFileSearch`). That saves no round trip, but spreads the requests. It waits 400 ms at most, since it may be cut off from the store.
+3. The sequencer, which alone refuses. It looks for a merge's files at its commit.
+
+Up to 32 paths take one round trip: one short listing if they are neighbours, and else a hedged HEAD each. After a listing in vain, 200 commits go without. Above 256, the runs are merged by path and each folder is listed. A path that a listing lacks is asked for once more.
 `CopyWatch`, `Format1Entries` and tombstones stay, since they bind exempt tables too. Tombstones also stop a delete that is yet to land.
 
 The property `requireFiles` states whether the rule holds, and `synth` sets it to `false`. Otherwise it holds if most of 15 live entries have files.
 That sample is taken only for a missing file or a large commit. If it finds no file, the term asks nothing more until half as many paths as were live have come or gone.
+
+## Tables that mix files and entries alone
+
+Tests and demos do that, and 0.4.0 allowed it. Our own check, a test of PyIceberg and two scripts of earlier bugs failed under the first rule.
+No rule admits them all. One real append and then an absent file of a likely size leave the same log and store as `rsync --delete` does. But no row is at risk in two cases, since Parquet takes at least 12 bytes:
+
+- A smaller **stand-in** for an entry that states another size does not count as a file in the sample.
+- A **placeholder**, an entry that states a smaller size, needs no file, and does not count against the others.
+
+In a directory, a placeholder still needs its file if most sampled ones have theirs. That exception protects no row. It keeps the one-byte reproduction of the `rsync` bug refused, where a look is free. A bucket has none, as an older script takes the same steps there and expects success.
 
 ## Options
 
@@ -22,7 +37,8 @@ That sample is taken only for a missing file or a large commit. If it finds no f
 | Log "this table has files" at its first such commit | One real append would stop a table of entries for good, and one lost first file would exempt a real one |
 | Judge by one live entry | One lost file would lift the rule |
 | Believe `storedAfter` | It says when files were stored, not that they are still there |
-| Exempt our writers, which look for themselves | Not built. It needs a new option of a commit. Dropping their own look before the commit would win the round trip back too, except on an empty table |
+| Exempt a table that has ever accepted an absent file, or whose sample has one | It helps none of those scripts, whose first absent file follows only stored ones. And one lost file would lift the rule for good |
+| Send each HEAD twice | Not built. By the distant store's delays, the slowest of ten would take 37 ms at the median instead of 61, for twice the requests |
 
 ## Figures
 

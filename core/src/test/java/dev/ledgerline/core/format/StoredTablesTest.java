@@ -182,7 +182,7 @@ class StoredTablesTest {
     @Test
     void aPathThatFormat1HasVacuumedNeedsItsFileWhateverItsDate() {
         MemoryStore store = SampleTable.unzip(Path.of("src/test/resources/formats/1.zip"));
-        SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path, ByteBuffer.allocate(1)));
+        SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path, ByteBuffer.allocate(100)));
         try (SampleTable sample = SampleTable.open(store)) {
             assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE, 1))
                     .hasMessageContaining("has no file");

@@ -118,7 +118,7 @@ final class World implements AutoCloseable {
         for (String path : edit.adds().keySet()) {
             String name = TableFixture.NAME + "/" + path;
             store.delete(List.of(name));
-            store.create(name, ByteBuffer.allocate(1));
+            store.create(name, ByteBuffer.allocate(100));
         }
     }
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit needs its files, unless its table has entries alone. */
 class RequiredFilesTest {
@@ -46,7 +47,18 @@ class RequiredFilesTest {
     }
 
     private void store(Edit edit) {
-        edit.adds().keySet().forEach(path -> cluster.store.create(cluster.dataFile(path), ByteBuffer.allocate(1)));
+        edit.adds()
+                .forEach((path, size) ->
+                        cluster.store.create(cluster.dataFile(path), ByteBuffer.allocate(size.intValue())));
+    }
+
+    private void commit(Edit edit) {
+        store(edit);
+        send(edit);
+    }
+
+    private void append(int commits) {
+        IntStream.rangeClosed(1, commits).forEach(i -> commit(Edit.add("file-" + i, SIZE)));
     }
 
     private long send(Edit edit) {
@@ -65,7 +77,7 @@ class RequiredFilesTest {
     @ParameterizedTest
     @CsvSource({"1,false", "1,true", "10,true", "100,true", "5000,false", "5000,true"})
     void oneAbsentFileRefusesTheCommit(int files, boolean isRemote) {
-        node.commit(adds("real-", 1));
+        commit(adds("real-", 1));
         Cluster.Node other = cluster.start("b");
         if (isRemote) {
             node.store.moveFarAway();
@@ -84,7 +96,7 @@ class RequiredFilesTest {
 
     @Test
     void theRefusalLastsAndARepeatOfASuccessNeedsNoFile() {
-        node.append(3);
+        append(3);
         CommitOptions first = CommitOptions.NONE.withIdempotencyKey("first");
         CommitOptions second = CommitOptions.NONE.withIdempotencyKey("second");
         assertLacks("late", () -> node.send(Edit.add("late", SIZE), first));
@@ -98,7 +110,7 @@ class RequiredFilesTest {
 
     @Test
     void aWritersPositionExcusesNoFile() {
-        node.append(1);
+        append(1);
         Table table = node.table();
         table.describe(At.newest());
 
@@ -107,7 +119,7 @@ class RequiredFilesTest {
 
     @Test
     void aMergeNeedsItsFilesAtItsCommit() {
-        node.append(1);
+        append(1);
         Merges merges = node.table().merges();
         String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
         Edit result = adds("m", 400);
@@ -146,7 +158,7 @@ class RequiredFilesTest {
 
     @Test
     void aRestoreCanBringTheRuleBack() {
-        node.append(1);
+        append(1);
         state("false");
         send(adds("entry-", 100));
         state(null);
@@ -159,7 +171,7 @@ class RequiredFilesTest {
 
     @Test
     void aFewLostFilesDoNotLiftTheRule() {
-        node.append(5);
+        append(5);
         cluster.store.delete(List.of(cluster.dataFile("file-1"), cluster.dataFile("file-5")));
 
         assertLacks("x", () -> send(Edit.add("x", SIZE)));
@@ -182,24 +194,25 @@ class RequiredFilesTest {
 
     @Test
     void placeholdersMayFollowRealFilesAndDoNotLiftTheRule() {
-        node.commit(adds("real-", 2));
+        commit(adds("real-", 2));
 
         IntStream.range(0, 10).forEach(i -> send(Edit.add("placeholder-" + i, 11)));
 
         assertLacks("x", () -> send(Edit.add("x", 12)));
     }
 
-    @Test
-    void emptyFilesDoNotBringTheRule() {
-        cluster.store.create(cluster.dataFile("empty"));
-        send(Edit.add("empty", SIZE));
+    @ParameterizedTest
+    @ValueSource(ints = {0, 11})
+    void standInsDoNotBringTheRule(int bytes) {
+        cluster.store.create(cluster.dataFile("stand-in"), ByteBuffer.allocate(bytes));
+        send(Edit.add("stand-in", SIZE));
 
         assertThat(send(Edit.add("x", SIZE))).isEqualTo(2);
     }
 
     @Test
     void aPlaceholderAmongStoredOnesNeedsItsFileOnlyWhereTheLookIsFree() {
-        node.commit(Edit.add("stored", 1));
+        commit(Edit.add("stored", 1));
         assertLacks("x", () -> send(Edit.add("x", 1)));
 
         node.store.moveFarAway();
@@ -213,7 +226,7 @@ class RequiredFilesTest {
 
     @Test
     void theReceiverLooksInTheSequencersPlace() {
-        node.commit(adds("real-", 1));
+        commit(adds("real-", 1));
         node.store.moveFarAway();
         Cluster.Node receiver = cluster.startRemote("b");
         receiver.version();
@@ -230,7 +243,7 @@ class RequiredFilesTest {
 
     @Test
     void aReceiverThatCannotLookLeavesItToTheSequencer() {
-        node.commit(adds("real-", 1));
+        commit(adds("real-", 1));
         node.store.moveFarAway();
         Cluster.Node receiver = cluster.startRemote("b");
         receiver.version();
@@ -241,7 +254,7 @@ class RequiredFilesTest {
 
     @Test
     void aWriterThatHasJustSeenItsFilesPaysForNoLook() {
-        node.commit(adds("real-", 1));
+        commit(adds("real-", 1));
         store(Edit.add("new", SIZE));
         List<StoreStep> steps = node.store.recordSteps();
 
@@ -252,7 +265,7 @@ class RequiredFilesTest {
 
     @Test
     void neighboursTakeOneListingUntilOneHasBeenInVain() {
-        node.commit(adds("real-", 1));
+        commit(adds("real-", 1));
         node.store.moveFarAway();
         store(adds("near/", 10));
         store(adds("far/", 400));

@@ -166,16 +166,20 @@ final class RequiredFiles {
 
     private boolean isStored(LiveSample.File file, @Nullable String root) {
         if (!file.isImported() || root == null) {
-            return isIn(table::dataFiles, file.path());
+            return isIn(table::dataFiles, file);
         }
-        return isIn(() -> table.dataFiles().under(SpareRoot.folderFor(root)), file.path())
-                || isIn(() -> Stores.open(root), file.path());
+        return isIn(() -> table.dataFiles().under(SpareRoot.folderFor(root)), file)
+                || isIn(() -> Stores.open(root), file);
     }
 
-    /** False too for an empty file, which has no rows, and if the store takes no such name or hides data files from coordinators. */
-    private static boolean isIn(Supplier<Store> folder, String path) {
+    /**
+     * False too for a stand-in, which is too small for Parquet and not what its entry states, and if the store takes no such
+     * name, or does not let coordinators see data files.
+     */
+    private static boolean isIn(Supplier<Store> folder, LiveSample.File file) {
         try {
-            return folder.get().size(path) > 0;
+            long bytes = folder.get().size(file.path());
+            return bytes > 0 && (bytes == file.size() || !isPlaceholder(bytes));
         } catch (LedgerlineException e) {
             if (e.code().status() < 500 || (e instanceof StoreException failure && failure.isDenied())) {
                 return false;
