@@ -152,6 +152,7 @@ None of these has a test. They come on top of the known issues that have no link
 - [A merge's commit without a key landed after its `conflict` for a missing result](early-merge-commit-landed-later.md)
 - [A path that format 1 vacuumed could be added without its file](path-vacuumed-in-format-1.md)
 - [A commit landed after its `bad_request` or `not_found`](unfit-commit-landed-later.md)
+- [The recovery simulation's floor lay at its mean](recovery-floor-at-the-mean.md)
 - [A repeat was acknowledged before its milestone](repeat-before-its-milestone.md)
 - [A loaded Iceberg table read later versions, and the next table of its name](iceberg-handle-outlives-a-drop.md)
 - [`--newest-by` dropped the fields of a key's earlier updates](newest-by-dropped-partial-updates.md)
