@@ -57,3 +57,6 @@ The distant store is MinIO behind `bench relay`. The merges added the same paths
 
 The round trip costs 70 ms and not 25, which fits its being the slowest of ten HEADs. It also holds one of the sequencer's request threads.
 Not timed: 2M real files, which would take about 10 s on a directory at this rate; many writers at once; and a merge whose files are under 2% of their folders, where each takes a HEAD.
+
+The table above is from before the writers' header, the receiver's look and the short listing. **Those three are not timed**, at 50 commits a second or otherwise. `RequiredFilesTest` counts their requests:
+none for a writer that has looked, one listing for ten neighbours, and none at the sequencer after a receiver's look. By the distant store's delays, they should add 0 and 25 ms to a commit at the median, and ten scattered names still about 60. A merge's look is unchanged.
