@@ -24,4 +24,7 @@ A source with events has no column of row numbers under the old name, so an olde
 
 **Tried and failed.** Gathering events with `GROUP BY` cannot spill: 2M events for 500,000 keys ran out of 1 GiB, in which the old code had merged them. A window does it within that.
 
+**A second delete.** With `--delete-if` and no `--insert-if`, the replay inserted a key's second delete as a row of nulls, where 0.4.0 had left the key deleted.
+A deleted row now keeps its values for the conditions, and an event that would delete it again changes nothing (`aSecondDeleteBringsNoRowBack`).
+
 **Beside it.** The manual's example of `--delete-if` did not compare `seen`, so a late delete removed a newer row. The test uses the new example.

@@ -134,6 +134,20 @@ class FoldedEventsTest {
     }
 
     @Test
+    void aSecondDeleteBringsNoRowBack() {
+        createWithTwoRows();
+
+        merge("""
+                {'id':1,'seen':6,'hub':'H','op':'d'} {'id':1,'seen':7,'hub':'H','op':'d'}
+                {'id':2,'seen':6,'kg':1} {'id':2,'seen':7,'hub':'H','op':'d'} {'id':2,'seen':8,'hub':'H','op':'d'}
+                {'id':3,'seen':1,'hub':'H'} {'id':3,'seen':2,'hub':'H','op':'d'} {'id':3,'seen':3,'hub':'H','op':'d'}
+                {'id':4,'seen':1,'hub':'H'} {'id':4,'seen':2,'hub':'H','op':'d'} {'id':4,'seen':3,'hub':'O'}
+                """, BY_SEEN.withDeleteIf("source.op = 'd' AND source.seen > target.seen"));
+
+        assertThat(rows()).containsExactly("(4, 3, O, NULL, NULL)");
+    }
+
+    @Test
     void aMergeThatOnlyInsertsTakesTheNewestFields() {
         createWithTwoRows();
 

@@ -135,6 +135,17 @@ class FolderColumnsTest {
         assertThat(cluster.select("FROM t")).containsExactly("(1, 2026-12-01, NULL)");
     }
 
+    @Test
+    void howeverThatFolderSpellsIt() {
+        cluster.client.create("t", table("id long; home_hub string"));
+        List<String> files = List.of(cluster.putParquet("t", "HomeHub=A/p.parquet", "SELECT 1::BIGINT AS id"));
+
+        for (TextOptions text : List.of(UNSAID, taking("HomeHub"))) {
+            assertThatThrownBy(() -> cluster.rows.register("t", files, options(text)))
+                    .hasMessageContainingAll("'home_hub'", "without --register");
+        }
+    }
+
     private Path save(String path, String row) throws IOException {
         Path file = folder.resolve("in").resolve(path);
         Files.createDirectories(file.getParent());

@@ -116,7 +116,7 @@ public final class Append {
             Absences absences = new Absences(info.definition());
             List<DataFile> entries =
                     new Registration(engine, info, absences, !options.text().storedTypes()).entriesOf(locations);
-            requireNoFolderLost(absences);
+            requireNoFolderLost(info.definition(), absences);
             CommitResult result = commitOnce(info, entries);
             return result.skipped()
                     ? AppendReport.repeatedAt(result.version())
@@ -131,12 +131,14 @@ public final class Append {
     }
 
     /** An entry can hold only a partition column's value. */
-    private void requireNoFolderLost(Absences absences) {
+    private void requireNoFolderLost(TableDefinition definition, Absences absences) {
         List<String> chosen = options.text().folderColumns();
         absences.byColumn().forEach((column, paths) -> {
             for (String path : paths) {
-                if ((chosen == null || chosen.stream().anyMatch(column::equalsIgnoreCase))
-                        && HiveFolders.valuesIn(path).containsKey(column)) {
+                if (HiveFolders.valuesIn(path).keySet().stream()
+                        .filter(folder -> chosen == null || chosen.stream().anyMatch(folder::equalsIgnoreCase))
+                        .flatMap(folder -> Source.find(definition, folder).stream())
+                        .anyMatch(named -> named.name().equals(column))) {
                     throw LedgerlineException.badRequest(
                             ("%s has the column '%s' only in a folder's name, and the table is not"
                                             + " partitioned by it. Append it without --register to copy its rows, or pass --no-folder-columns to leave the column null.")

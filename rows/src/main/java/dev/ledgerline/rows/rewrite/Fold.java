@@ -12,7 +12,7 @@ import java.util.function.Function;
 /**
  * The SQL that applies a key's {@link Events} to its row, as if each were merged by itself. An event that the conditions
  * then pass over still counts if it overwrites all earlier ones and would count without them, so that those never keep
- * out a newer whole row.
+ * out a newer whole row. And an event that would delete a row does not insert it after an earlier one has deleted it.
  *
  * <p>It is one {@code list_reduce} for each row. Its two parameters are the conditions' {@code target}, which is the
  * row so far, and their {@code source}.
@@ -71,8 +71,8 @@ final class Fold {
         String alone = "CASE WHEN %s THEN CASE WHEN %s THEN false END END"
                 .formatted(mayCountAlone, conditions.insert().sql());
         String unmatched = "%s AS source WHERE %s NOT IN (FROM %s)".formatted(events, Events.KEY_NUMBER, matched);
-        String folded = fold(unmatched, Events.KEY_NUMBER, table.schema(), alone, absent(table.schema(), false))
-                + " ORDER BY " + Events.KEY_NUMBER;
+        String folded = fold(unmatched, Events.KEY_NUMBER, table.schema(), alone, absent(table.schema())) + " ORDER BY "
+                + Events.KEY_NUMBER;
         return "SELECT %s FROM (%s) WHERE %s.%s"
                 .formatted(
                         Sql.list(table.schema(), column -> valueOf(column) + " AS " + Sql.name(column.name())),
@@ -91,8 +91,7 @@ final class Fold {
 
     private String ofStored(String scan, List<Field> columns) {
         String alone = "CASE WHEN %s THEN %s END".formatted(Events.COVERS, conditions.ofMatch());
-        String stored =
-                state(columns, column -> "target." + Sql.name(column.name()), column -> "true", true, "false", false);
+        String stored = state(columns, Fold::held, column -> "true", true, "false", false);
         String pairs = "(%s) AS target JOIN %s AS source ON %s".formatted(scan, events, sameKey);
         return fold(pairs, FileScan.ROW_ID + ", " + Events.KEY_NUMBER, columns, alone, stored);
     }
@@ -105,21 +104,25 @@ final class Fold {
                 .filter(name -> conditions.mentions(name)
                         || columns.stream().anyMatch(column -> column.name().equals(name)))
                 .forEach(name -> event.add(member(name, "source." + Sql.name(name))));
-        String verdict = "CASE WHEN target.%s THEN CASE WHEN %s THEN true WHEN %s THEN false END WHEN %s THEN false END"
+        String verdict = ("CASE WHEN (target.%1$s OR target.%2$s) AND (%3$s) THEN true"
+                        + " WHEN target.%1$s THEN CASE WHEN %4$s THEN false END WHEN %5$s THEN false END")
                 .formatted(
                         EXISTS,
+                        IS_CHANGED,
                         inLambda(conditions.delete()),
                         inLambda(conditions.update()),
                         inLambda(conditions.insert()));
         String written = state(
                 columns,
-                column -> patch.of(column, "target." + Sql.name(column.name())),
+                column -> patch.of(column, "CASE WHEN target.%s THEN %s END".formatted(EXISTS, held(column))),
                 column -> "target.%s OR %s".formatted(isPlacedBy(column), patch.gives(column)),
                 true,
                 "target." + IS_NEW,
                 true);
+        // A deleted row keeps its values for the conditions alone.
+        String deleted = state(columns, Fold::held, column -> "false", false, "true", true);
         String step = "CASE coalesce(%s, source.%s) WHEN false THEN %s WHEN true THEN %s ELSE target END"
-                .formatted(verdict, ALONE, written, absent(columns, true));
+                .formatted(verdict, ALONE, written, deleted);
         // A window can spill, which a grouped list cannot. Only a group's first row gets the whole list.
         String lists = """
                 SELECT %1$s, %4$s AS ledgerline$start, list({%2$s}) OVER (PARTITION BY %1$s ORDER BY %3$s
@@ -150,8 +153,12 @@ final class Fold {
         return sql;
     }
 
-    private String absent(List<Field> columns, boolean isChanged) {
-        return state(columns, column -> "NULL", column -> "false", false, "true", isChanged);
+    private static String held(Field column) {
+        return "target." + Sql.name(column.name());
+    }
+
+    private String absent(List<Field> columns) {
+        return state(columns, column -> "NULL", column -> "false", false, "true", false);
     }
 
     private String state(
