@@ -35,6 +35,10 @@ public final class TableProperties {
             UpkeepSettings.CLUSTER_BY,
             UpkeepSettings.TARGET_FILE_SIZE);
 
+    /** Earlier releases kept any text under these names, so only a new value is held to them. */
+    private static final Map<String, List<String>> CHOICES =
+            Map.of(REQUIRE_FILES, List.of("true", "false"), CharPadding.PROPERTY, List.of(CharPadding.REMOVED));
+
     public static final int MAX_COUNT = 100;
     public static final int MAX_VALUE_LENGTH = 1024;
 
@@ -52,6 +56,11 @@ public final class TableProperties {
         changes.forEach((name, value) -> {
             if (NAME.matcher(name).matches() && (value != null || !present.containsKey(name))) {
                 SettingNames.requireSettingOrNote(name);
+            }
+            List<String> choices = CHOICES.get(name);
+            if (value != null && choices != null && !choices.contains(value)) {
+                throw LedgerlineException.badRequest(
+                        "The property " + name + " can only be " + String.join(" or ", choices) + ".");
             }
         });
         Map<String, String> next = changed(present, changes);
@@ -103,7 +112,7 @@ public final class TableProperties {
             throw LedgerlineException.badRequest(
                     "The property " + name + " needs a text of at most " + MAX_VALUE_LENGTH + " whole characters.");
         }
-        for (String flag : List.of(ICEBERG_APPENDS, DELETION_VECTORS, REQUIRE_FILES)) {
+        for (String flag : List.of(ICEBERG_APPENDS, DELETION_VECTORS)) {
             if (name.equalsIgnoreCase(flag)
                     && !(name.equals(flag) && (value.equals("true") || value.equals("false")))) {
                 throw LedgerlineException.badRequest("Give it as %1$s=true or %1$s=false, in %2$s."

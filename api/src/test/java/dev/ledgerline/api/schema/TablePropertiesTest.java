@@ -1,6 +1,7 @@
 package dev.ledgerline.api.schema;
 
 import static java.util.Collections.singletonMap;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +57,17 @@ class TablePropertiesTest {
                     TableProperties.requireEffective(BOTH, Map.of("isolation", "default"));
                 })
                 .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"requireFiles, yes", "RequireFiles, true", "charPadding, yes"})
+    void aNoteOfAnEarlierReleaseUnderASettingsNameIsReadButNotTakenAnew(String name, String value) {
+        Map<String, String> note = Map.of(name, value);
+
+        assertThat(TableProperties.checked(note)).isEqualTo(note);
+        TableProperties.requireEffective(note, singletonMap(name, null));
+        assertThatThrownBy(() -> TableProperties.requireEffective(Map.of(), note))
+                .hasMessageContaining(name);
     }
 
     @Test
