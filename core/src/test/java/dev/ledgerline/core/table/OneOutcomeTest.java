@@ -356,7 +356,8 @@ class OneOutcomeTest {
             }
             return delivery.arrive();
         };
-        assertRefused(ErrorCode.CONFLICT, () -> follower.table().merges().commit(merge));
+        ErrorCode code = repeatedElsewhere ? ErrorCode.BAD_REQUEST : ErrorCode.CONFLICT;
+        assertRefused(code, () -> follower.table().merges().commit(merge));
         follower.link = Cluster.Delivery::arrive;
         sequencer.handIn(merge, 0, Edit.add("merged", 1));
 
@@ -371,6 +372,7 @@ class OneOutcomeTest {
         String merge = sequencer.table().merges().open(MERGE).id();
         ThrowingCallable request = () -> follower.table().merges().commit(merge);
         assertRefused(ErrorCode.CONFLICT, request);
+        assertRefused(ErrorCode.CONFLICT, request);
         sequencer.handIn(merge, 0, Edit.add("merged", 1));
 
         Throwable refusal = catchThrowable(request);
@@ -378,7 +380,8 @@ class OneOutcomeTest {
         assertThat(sequencer.version())
                 .as("the version after the copy of a refused commit")
                 .isEqualTo(2);
-        assertThat(refusal).hasMessageContainingAll("no result yet", "give it an Idempotency-Key");
+        assertThat(refusal).hasMessageContainingAll("has all its results", "with an Idempotency-Key");
+        assertRefused(ErrorCode.BAD_REQUEST, request);
         assertThat(follower.table().merges().commit(merge, KEYED)).isEqualTo(3);
         assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
     }

@@ -39,6 +39,7 @@ final class LastingRefusal {
     private final String key;
     private final boolean isMerge;
     private final boolean isKeylessMerge;
+    private final boolean hasAllResults;
     /** Null for a request that can have no other copy, and for one that could not be read. */
     private final @Nullable KeySearch search;
 
@@ -63,6 +64,7 @@ final class LastingRefusal {
         // A merge has a key of its own, and can stay open for longer than keys are kept.
         this.isMerge = request.write().merge() != null;
         this.isKeylessMerge = isMerge && request.options().idempotencyKey() == null;
+        this.hasAllResults = request.write() instanceof Write.Merge;
         boolean mayHaveCopies = request.options().idempotencyKey() != null || request.checkedSlot() != null;
         boolean keyed = isMerge || (mayHaveCopies && !(request.write() instanceof Write.Objected));
         Sent sent = request.sent();
@@ -222,6 +224,11 @@ final class LastingRefusal {
     }
 
     private LedgerlineException repeated(Receipt earlier, TableState draft) {
+        if (isKeylessMerge && hasAllResults && reasonOf(earlier).endsWith(WriteOutcome.UNFINISHED_MERGE)) {
+            return LedgerlineException.badRequest(
+                    "The merge now has all its results, but a commit without a key was refused while one was missing,"
+                            + " and this may be a late copy of it. Nothing was written. Send it with an Idempotency-Key.");
+        }
         ErrorCode code = earlier.refusal().cause().code();
         return new LedgerlineException(
                 code,

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * state. Not thread-safe.
  */
 public final class WriteOutcome {
+    /** Ends the refusal of a merge that lacks a result. */
+    public static final String UNFINISHED_MERGE = "Nothing was written. Send the next try with a new Idempotency-Key.";
+
     private static final String OTHER_COLUMNS =
             "The table's columns have changed since the actions were read. Nothing was written.";
 

@@ -21,6 +21,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import dev.ledgerline.core.write.commit.Handles;
+import dev.ledgerline.core.write.commit.WriteOutcome;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -172,7 +173,7 @@ public final class Results {
         return LedgerlineException.conflict(
                 missing.size() + " of the merge's " + merge.tasks() + " tasks have no result yet, such as "
                         + missing.subList(0, Math.min(10, missing.size()))
-                        + ". Nothing was written. Send the next try with a new Idempotency-Key.",
+                        + ". " + WriteOutcome.UNFINISHED_MERGE,
                 table.head().peek().version());
     }
 
