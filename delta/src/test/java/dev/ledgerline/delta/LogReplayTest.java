@@ -790,6 +790,7 @@ class LogReplayTest {
     @Test
     void aTableThatKeepsSparesNeedsNoneOfDeltasCompactedFiles() throws IOException {
         importFile(1, "a");
+        Files.writeString(workspace.tableFolder().resolve("own"), "1");
         commitToTable(add("own", 1));
         Path compacted = Files.writeString(source.resolve("b"), "1");
         compact(2, remove("a", 0), add("b", 1));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -216,6 +217,7 @@ class MisleadingFilesTest {
         commit("port=a%3Db", "20261201 AS day", "CORRECTED", "{\"minValues\":{\"day\":\"2026-12-01\"}}");
         workspace.withLedger(ledger -> {
             Table table = ledger.table(Workspace.TABLE);
+            table.alter(new TableChange(List.of(), null, Map.of("requireFiles", "false")));
             try (ChangeBuilder change = table.newChange()) {
                 IntStream.range(0, 20_000)
                         .forEach(i -> change.add("absent-" + i, 1, 0, Map.of("port", "a"), null, true));

@@ -58,7 +58,12 @@ class SameAsDeltaTest extends OnSpark {
 
         Appenders appenders = new Appenders(client.table("busy"), "id = 9000");
         for (String statement : statements) {
-            onBoth("busy", statement);
+            if (statement.contains("BY SOURCE")) {
+                // The comparisons have collected rows, which its source does not rest on.
+                Jobs.withReadVersion("ledger.busy", "none", () -> onBoth("busy", statement));
+            } else {
+                onBoth("busy", statement);
+            }
             assertSame("busy", "SELECT * FROM $t WHERE id < 9000");
         }
         int appended = appenders.stop();

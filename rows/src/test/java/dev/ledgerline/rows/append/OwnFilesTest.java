@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -92,8 +93,7 @@ class OwnFilesTest {
                 Path.of(cluster.putParquet("t", "b.parquet", "SELECT 8 AS day, 3 AS old, 4 AS price")),
                 folder.resolve("b.parquet"));
         // Only a listing of the whole table would come across this namesake.
-        DataFile namesake = DataFile.of("far/b.parquet", Files.size(input)).withPartitionValues(Map.of("day", "7"));
-        cluster.client.table("t").commit(Actions.of(List.of(namesake), List.of()));
+        commitAbsentNamesakeOf(input);
 
         append(input);
 
@@ -106,10 +106,15 @@ class OwnFilesTest {
         try (Engine engine = Engine.open()) {
             engine.execute("COPY (SELECT 8 AS day, 3 AS old, 4 AS price) TO '" + input + "' (FIELD_IDS 'auto')");
         }
-        DataFile namesake = DataFile.of("far/b.parquet", Files.size(input)).withPartitionValues(Map.of("day", "7"));
-        cluster.client.table("t").commit(Actions.of(List.of(namesake), List.of()));
+        commitAbsentNamesakeOf(input);
 
         assertThatCode(() -> append(input)).doesNotThrowAnyException();
+    }
+
+    private void commitAbsentNamesakeOf(Path input) throws IOException {
+        cluster.client.table("t").alter(new TableChange(List.of(), null, Map.of("requireFiles", "false")));
+        DataFile namesake = DataFile.of("far/b.parquet", Files.size(input)).withPartitionValues(Map.of("day", "7"));
+        cluster.client.table("t").commit(Actions.of(List.of(namesake), List.of()));
     }
 
     @Test
