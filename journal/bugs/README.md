@@ -69,6 +69,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 The [known issues](../../README.md#known-issues) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
+- [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
@@ -231,7 +232,6 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A failed `stat` was taken for a lost slot](failed-stat-taken-for-absence.md)
 - [A failed micro-batch made its stream's copy count as new](spark-failed-batch-renewed-its-copy.md)
 - [A few fresh rows let a Spark overwrite from an old copy through](spark-fresh-rows-hid-an-old-copy.md)
-- [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A few plans on long partition values ended the coordinator](plans-on-long-partition-values.md)
 - [A float's own spelling missed its row at a tie](float-at-a-tie-missed-its-row.md)
 - [A follower served less than another had, after a slot in flight was lost](follower-went-behind-a-served-slot.md)

@@ -9,7 +9,9 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -185,6 +187,20 @@ class OverwriteRuleTest extends OnSpark {
         withReadVersion(table, "none", () -> load("b"));
         overwrite("SELECT * FROM " + table + " WHERE id = 9");
         assertThat(ids(table)).containsExactly(9, 9);
+    }
+
+    @Test
+    @KnownBug(value = "spark-stale-rows-that-pass-for-new", failsWith = "the other writer's row")
+    void aFilterByCollectedValuesUndoesNoAppend() throws Exception {
+        long highest = highest();
+        appendOutside(table, 99, "d");
+
+        Throwable refusal =
+                catchThrowable(() -> overwrite("SELECT * FROM " + table + " WHERE id IN (1, " + highest + ")"));
+
+        assertThat(ids(table))
+                .as("the other writer's row, after the refusal %s", refusal)
+                .contains(99);
     }
 
     private long highest() {
