@@ -68,6 +68,9 @@ final class LoadOptions {
     @Option(names = "--upload", description = "Hand in results as JSON instead of as runs in the store.")
     private boolean upload;
 
+    @Option(names = "--burst", description = "Hold a merge's results back, and hand all in at once.")
+    private boolean burst;
+
     @Option(
             names = "--overload",
             paramLabel = "TIMES",
@@ -120,6 +123,7 @@ final class LoadOptions {
                 mergeFiles,
                 mergeTasks,
                 upload,
+                burst,
                 Profile.DIRECTORY,
                 overload,
                 new LoadSettings.Mix(uniformKeys, statsShare, costlyClients));

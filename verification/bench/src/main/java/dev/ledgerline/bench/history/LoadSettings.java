@@ -15,6 +15,7 @@ import java.util.stream.DoubleStream;
  * @param arrow whether large plans are read as Arrow instead of JSON
  * @param mergeFiles 0 is the main job's share of the table
  * @param upload whether merge results are sent as JSON instead of written to the store as runs
+ * @param burst whether workers hold their results back until all are ready, as if each had a machine of its own
  * @param profile the store, which decides the targets
  * @param overload 0, or the multiple of every rate in the middle third of the measured time; clients then give up
  */
@@ -34,6 +35,7 @@ public record LoadSettings(
         long mergeFiles,
         int mergeTasks,
         boolean upload,
+        boolean burst,
         Profile profile,
         double overload,
         Mix mix) {
@@ -124,6 +126,7 @@ public record LoadSettings(
                 mergeFiles,
                 mergeTasks,
                 upload,
+                false,
                 Profile.DIRECTORY,
                 0,
                 Mix.USUAL);
@@ -214,6 +217,7 @@ public record LoadSettings(
                 mergeFiles,
                 mergeTasks,
                 upload,
+                burst,
                 profile,
                 overload,
                 mix);

@@ -70,7 +70,8 @@ final class MergeWorker {
         runs.store().read("absent");
     }
 
-    void carryOut(int mergeIndex, MergeInfo merge, int task) {
+    /** @param whenReady runs just before the result is handed in */
+    void carryOut(int mergeIndex, MergeInfo merge, int task, Runnable whenReady) {
         long number = (long) mergeIndex * merge.tasks() + task;
         MergeClient client = session.table().merge(merge.id());
         session.record(RequestClass.MERGE_TASK, number, null, session.nowMicros(), merge.readVersion(), () -> {
@@ -81,7 +82,9 @@ final class MergeWorker {
                 version = plan.version();
                 files = onACore(() -> read(plan, planned));
             }
-            client.putResult(task, runs == null ? upload(files) : store(files, runs, merge.slot()));
+            Actions result = runs == null ? upload(files) : store(files, runs, merge.slot());
+            whenReady.run();
+            client.putResult(task, result);
             return Answer.now(version, planned.build());
         });
     }

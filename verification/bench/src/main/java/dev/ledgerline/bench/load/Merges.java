@@ -10,6 +10,7 @@ import dev.ledgerline.client.MergeClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -105,7 +106,15 @@ final class Merges {
     }
 
     private void carryOut(int index, MergeInfo merge, int[] tasks) {
-        Threads.forEach("merge-worker", tasks.length, tasks.length, task -> worker.carryOut(index, merge, tasks[task]));
+        Phaser ready = new Phaser(tasks.length);
+        Threads.forEach("merge-worker", tasks.length, tasks.length, task -> {
+            try {
+                worker.carryOut(index, merge, tasks[task], settings.burst() ? ready::arriveAndAwaitAdvance : () -> {});
+            } finally {
+                // A task that fails holds no other back.
+                ready.arriveAndDeregister();
+            }
+        });
     }
 
     private int[] lostTasks(MergeClient merge) {

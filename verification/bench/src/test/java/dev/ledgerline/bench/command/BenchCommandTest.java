@@ -140,7 +140,7 @@ class BenchCommandTest {
 
         assertThat(job("--store=" + store, "--in-place")).contains("Merge of", "store put", "answers are right");
         assertThat(product.output("bench", "rewind", "--store=" + store)).contains("Deleted");
-        assertThat(job("--store=" + store, "--in-place")).contains("answers are right");
+        assertThat(job("--store=" + store, "--in-place", "--burst")).contains("Merge of", "answers are right");
     }
 
     @Test
