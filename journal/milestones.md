@@ -14,7 +14,7 @@ A log without its last slots has the same objects as one that ended there. So th
 | --- | --- |
 | Wait until the log stands still | The old guess. A stalled copy defeats it, and every restart after a crash pays |
 | **Record each slot outside the folder, after it is confirmed** | Chosen, at one more round trip for a commit |
-| Record it beside the write | The record can land without the slot, so it must hold the slot's bytes. That doubles the PUTs, and each commit waits for the slower of two |
+| Record it beside the write | The record can land without the slot, so it must hold the slot's bytes. Rejected at first for its PUTs, but those are no more than a milestone's. New stores [now do this](slot-copies.md) |
 | Record a confirmed slot now and then | Built first. Nothing on a commit's path, but [the last half second had no cover](bugs/lost-last-commit-went-unnoticed.md) |
 
 A milestone is written at a takeover and before each reply. Earlier ones are deleted twice a second. Its name says all, so a half-copied one counts too. Its folder sorts before the name's records, so a copy of a whole store in the order of names brings it first.

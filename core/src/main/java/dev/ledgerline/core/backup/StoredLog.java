@@ -10,7 +10,9 @@ import dev.ledgerline.core.disk.SpillOverlay;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Milestones.Milestone;
+import dev.ledgerline.core.log.Reach;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.log.replay.HighestVersion;
@@ -71,10 +73,12 @@ final class StoredLog implements AutoCloseable {
         return history.newest(List.of(), Set.of());
     }
 
-    /** Like {@link #newest}, but the log must also have all that its milestone and its notices of loss tell of. */
+    /** Like {@link #newest}, but the log must also have all that its milestones, copies and notices of loss tell of. */
     TableState whole() {
         // They are read first, since the log may be in use.
-        Milestone reached = log.milestones().newest().orElse(null);
+        Reach reach = log.milestones().reach();
+        Milestone reached = reach.confirmed().orElse(null);
+        reach.lastCopies().forEach(this::standInIfAbsent);
         List<SlotId> missed = log.notices().list();
         TableState end = newest();
         if (reached != null
@@ -88,6 +92,16 @@ final class StoredLog implements AutoCloseable {
             }
         }
         return end;
+    }
+
+    private void standInIfAbsent(SlotCopy copy) {
+        if (storage.store().size(copy.slotName().objectName()) < 0
+                && log.holds(copy.confirmed().slotId())) {
+            byte[] bytes = log.milestones().read(copy);
+            if (bytes != null) {
+                log.standIn(copy, bytes);
+            }
+        }
     }
 
     /** As far as can be told, even if the log is damaged or gone. */

@@ -44,7 +44,8 @@ record TableImage(
     static TableImage of(TableState state) {
         Layout layout = state.layout();
         return new TableImage(
-                state.features(),
+                // How slots are written is the store's choice, and no part of a version.
+                state.features().copyingSlots(false),
                 state.id(),
                 state.version(),
                 state.timeMillis(),

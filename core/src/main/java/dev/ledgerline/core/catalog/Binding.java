@@ -67,6 +67,11 @@ public final class Binding {
                 .or(() -> Optional.ofNullable(milestonesOfCopy));
     }
 
+    /** Where a published table's data files lie. */
+    public Store tableFolder() {
+        return Objects.requireNonNull(published).catalog().folderOf(placement);
+    }
+
     /** Whether the catalog named this log at some moment during the call. Two small requests, side by side. */
     public boolean isInForce() {
         Published own = published;

@@ -34,6 +34,7 @@ public final class Catalog {
     private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Pattern NUMBER = Pattern.compile("\\d{12}(-copy\\d*)?");
     private static final String MARK = FOLDER + "_migrated";
+    private static final String SLOT_COPIES = FOLDER + "_slot-copies";
     /** People and tools may leave other things among the records. */
     private static final int LISTED = 8;
 
@@ -98,6 +99,34 @@ public final class Catalog {
     public List<String> unmigrated() {
         Mark mark = mark();
         return mark == null ? root.folders("").stream().filter(Catalog::isName).toList() : mark.unexamined();
+    }
+
+    /**
+     * Whether new logs store a copy beside each slot, which 0.4.0 does not read. It must be asked before the store is marked
+     * or gets a record, since only a store with neither begins to.
+     */
+    public boolean settleSlotCopies() {
+        if (root.read(SLOT_COPIES) != null) {
+            return true;
+        } else if (isMarked()
+                || names().stream().anyMatch(name -> newestNumber(name).isPresent() || hasOldLog(name))) {
+            // Those may come from a process that has settled it meanwhile.
+            return root.read(SLOT_COPIES) != null;
+        }
+        Envelope.WITNESS.create(root, SLOT_COPIES, "");
+        return true;
+    }
+
+    private boolean hasOldLog(String name) {
+        try {
+            return new FolderLogs(root.under(name)).hasOldLog();
+        } catch (LedgerlineException e) {
+            // Such as a folder that this process may not read. Either answer is safe.
+            if (e instanceof StoreException failure && !failure.isLasting()) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     public boolean isMarked() {
@@ -213,6 +242,10 @@ public final class Catalog {
             }
             return winner;
         });
+    }
+
+    Store folderOf(Placement placement) {
+        return placement.folder(root);
     }
 
     /** It stays where it is when the table is renamed. */

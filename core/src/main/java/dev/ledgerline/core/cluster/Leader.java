@@ -6,6 +6,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.snapshot.Findings;
 import dev.ledgerline.core.log.snapshot.RunSets;
 import dev.ledgerline.core.log.state.TableState;
@@ -54,12 +55,14 @@ public final class Leader {
     }
 
     /** Begins a log that nobody else knows of yet. */
-    void create(String key, String id, TableDefinition definition) {
+    void create(String key, String id, TableDefinition definition, Features features) {
         // By the later of two clocks, like a commit.
         long timeMillis = Math.max(table.clock().latestMillis(), table.nowMillis());
-        table.sequencer()
-                .submit(draft ->
-                        draft.exists() ? List.of() : List.of(new Entry.Created(id, definition, timeMillis, key)));
+        Entry created = new Entry.Created(id, definition, timeMillis, key);
+        List<Entry> entries = features.equals(Features.NONE)
+                ? List.of(created)
+                : List.of(new Entry.FeaturesRequired(features), created);
+        table.sequencer().submit(draft -> draft.exists() ? List.of() : entries);
     }
 
     void seal(Request.Seal seal) {

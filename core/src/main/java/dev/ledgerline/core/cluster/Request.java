@@ -9,6 +9,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.log.snapshot.Findings;
 import dev.ledgerline.core.run.RunId;
@@ -70,10 +71,10 @@ public sealed interface Request {
     }
 
     /** For a log that is being prepared. */
-    record Create(String key, String id, TableDefinition definition) implements Request {
+    record Create(String key, String id, TableDefinition definition, Features features) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            leader.create(key, id, definition);
+            leader.create(key, id, definition, features);
             return Answer.of(0);
         }
     }

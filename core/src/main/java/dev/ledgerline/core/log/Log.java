@@ -7,7 +7,7 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class Log {
 
     private final Storage storage;
     private final Binding binding;
-    private final Store store;
+    private final StandIns store;
     private final Terms terms;
     private final Strays strays;
     private final Floors floors;
@@ -37,7 +37,7 @@ public final class Log {
     public Log(Storage storage, Binding binding) {
         this.binding = binding;
         this.storage = storage;
-        this.store = storage.store();
+        this.store = new StandIns(storage.store());
         this.silence = new Silence(storage.platform());
         this.terms = new Terms(store);
         this.strays = new Strays(store);
@@ -46,7 +46,7 @@ public final class Log {
         this.notices = new LossNotices(store);
         this.milestones = new Milestones(binding);
         this.markers = new TermMarkers(store);
-        this.objects = new SlotObjects(storage, terms, strays, silence);
+        this.objects = new SlotObjects(storage, store, terms, strays, silence);
         this.listing = new SlotListing(this, store, terms, objects, silence);
     }
 
@@ -230,6 +230,7 @@ public final class Log {
      */
     public boolean contend(long ordinal, Slot fence) {
         SlotName name = ordinal == 0 ? new SlotName(0, 0, fence.number()) : SlotName.ofFence(ordinal);
+        IoClass.LOG.run(store::putBack);
         byte[] bytes = seal(fence);
         if (!IoClass.LOG.call(() -> store.create(name.objectName(), ByteBuffer.wrap(bytes)))) {
             return false;
@@ -250,6 +251,23 @@ public final class Log {
         // One slow read does not make a store silent that takes writes.
         silence.end();
         objects.remember(name, slot, bytes);
+    }
+
+    /** Stores a slot from its copy. If the store is full, or this process may not write, it {@linkplain #standIn stands in}. */
+    public void putBack(SlotCopy copy, byte[] bytes) {
+        try {
+            IoClass.LOG.run(() -> store.put(copy.slotName().objectName(), ByteBuffer.wrap(bytes)));
+        } catch (StoreException e) {
+            if (!e.isLasting() && !StoreException.tellsOfFullStore(e)) {
+                throw e;
+            }
+            standIn(copy, bytes);
+        }
+    }
+
+    /** Has this process read the copy in the place of its slot, and store that before it writes a fence. */
+    public void standIn(SlotCopy copy, byte[] bytes) {
+        store.add(copy.slotName().objectName(), bytes);
     }
 
     /** Drops slots from the cache that nobody is likely to read again. */

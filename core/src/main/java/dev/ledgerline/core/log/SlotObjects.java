@@ -30,8 +30,8 @@ final class SlotObjects {
     @SuppressWarnings("ArrayRecordComponent")
     record Measured(long size, byte @Nullable [] bytes) {}
 
-    SlotObjects(Storage storage, Terms terms, Strays strays, Silence silence) {
-        this.store = storage.store();
+    SlotObjects(Storage storage, Store store, Terms terms, Strays strays, Silence silence) {
+        this.store = store;
         this.copies = storage.recent();
         this.resources = storage.resources();
         this.terms = terms;

@@ -76,7 +76,10 @@ public final class Fences {
         if (end.termOrdinal() <= ordinal) {
             // A fence must not hide a loss.
             check.requireUnlessFenced(LogCheck.lastOf(found), ordinal);
-            check.corroborate(end);
+            if (check.corroborate(end)) {
+                // The caller comes again, and then the log is read to its new end.
+                return;
+            }
             if (end.slot() < 0 || end.termOrdinal() < ordinal) {
                 throw CorruptException.missing(SlotName.ofFence(ordinal).objectName());
             }

@@ -4,7 +4,9 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Milestones;
+import dev.ledgerline.core.log.Reach;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.replay.History;
 import dev.ledgerline.core.log.snapshot.Storage;
@@ -27,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops a table whose log lacks a slot that a process has confirmed or served, for as long as it does. A lost slot and
+ * Stops a table whose log lacks a slot that a process has confirmed or served, unless its copy makes up for it. A lost slot and
  * one that a restore by hand has undone look alike, so neither the old state nor the shorter log may be served. Thread-safe.
  */
 public final class LogCheck {
@@ -37,6 +39,7 @@ public final class LogCheck {
     private final Log log;
     private final History history;
     private final LocalMilestone localMilestone;
+    private final SlotRepair repair;
     private volatile @Nullable SlotId lost;
     private volatile Supplier<List<Seen>> seenByOthers = List::of;
 
@@ -47,6 +50,7 @@ public final class LogCheck {
         this.history = history;
         this.storage = storage;
         this.log = log;
+        this.repair = new SlotRepair(storage, log, history);
         this.localMilestone = new LocalMilestone(storage, log, this::lacks);
     }
 
@@ -92,7 +96,7 @@ public final class LogCheck {
 
     /** Stops the table unless the log has this slot, or cleanup has passed it. */
     public void require(SlotId seen) {
-        if (!log.holdsOrHasPassed(seen)) {
+        if (!log.holdsOrHasPassed(seen) && !isPutBack(seen)) {
             throw stopFor(seen);
         }
     }
@@ -106,7 +110,26 @@ public final class LogCheck {
         if (log.floor() > last.number() || (!log.isStored(last.number()) && history.hasRootAfter(last.number()))) {
             return false;
         }
+        // The write beside this check may already have stated it, which takes it out of the last copies.
+        Reach reach = log.milestones().reach();
+        if (isPutBack(last, reach.copies().stream().filter(copy -> copy.sent()
+                        .slotId()
+                        .equals(last)))
+                || isPutBack(last, reach.lastCopies().stream())) {
+            return true;
+        }
         throw stopFor(last);
+    }
+
+    /** For a slot that was absent a moment ago. */
+    private boolean isPutBack(SlotId missed) {
+        return isPutBack(missed, log.milestones().reach().lastCopies().stream());
+    }
+
+    private boolean isPutBack(SlotId missed, Stream<SlotCopy> candidates) {
+        List<SlotCopy> copies =
+                candidates.filter(copy -> copy.slot() <= missed.number()).toList();
+        return !copies.isEmpty() && copies.stream().allMatch(repair::mend) && log.holds(missed);
     }
 
     public void askOthersWith(Supplier<List<Seen>> rollCall) {
@@ -115,20 +138,58 @@ public final class LogCheck {
 
     /**
      * For an end of the log that has been read, and that no sequencer with a marker vouches for. Stops the table if the log
-     * lacks a slot that another process has seen.
+     * lacks a slot that another process has seen, or that may have been acknowledged.
      *
-     * @return whether one has seen a later slot, which the log has by now
+     * @return whether there is a later such slot, which the log has by now
      */
     public boolean corroborate(TableState end) {
         List<Seen> seen = new ArrayList<>();
-        together(() -> seen.addAll(seenByOthers.get()), this::heedNotices, () -> log.terms()
-                .requireFence(end.termOrdinal()));
+        AtomicBoolean reachesFurther = new AtomicBoolean();
+        together(
+                () -> seen.addAll(seenByOthers.get()),
+                this::heedLosses,
+                () -> reachesFurther.set(heedReachBeyond(end)),
+                () -> log.terms().requireFence(end.termOrdinal()));
         together(seen.stream()
                 .distinct()
                 .filter(one -> !one.slot().equals(lastOf(end)))
                 .<Runnable>map(one -> () -> require(one, end))
                 .toArray(Runnable[]::new));
-        return seen.stream().anyMatch(one -> one.confirmed() && one.slot().number() > end.slot());
+        boolean isPassed =
+                seen.stream().anyMatch(one -> one.confirmed() && one.slot().number() > end.slot());
+        if (isPassed) {
+            requireNext(end);
+        }
+        return isPassed || reachesFurther.get();
+    }
+
+    /** A copy without its slot may have landed first, or be all that is left of an acknowledged commit. Both are put back. */
+    private boolean heedReachBeyond(TableState end) {
+        Reach reach = log.milestones().reach();
+        heed(reach);
+        Slot.Stamp last = end.stamp();
+        if (last == null) {
+            return false;
+        }
+        together(reach.lastCopies().stream()
+                .filter(copy -> copy.slot() > end.slot())
+                .<Runnable>map(copy -> () -> {
+                    if (!repair.mend(copy)) {
+                        requireUnlessFenced(copy.sent().slotId(), copy.ordinal());
+                    }
+                })
+                .toArray(Runnable[]::new));
+        boolean isPassed =
+                reach.confirmed().filter(reached -> reached.slot() > end.slot()).isPresent();
+        if (isPassed) {
+            requireNext(end);
+        }
+        return isPassed || !reach.copiesAfter(end.slot(), last.term()).isEmpty();
+    }
+
+    /** For an end behind which a slot is confirmed. If that was in flight together with a lost one, it shows no hole. */
+    private void requireNext(TableState end) {
+        requireBase(new SlotId(end.slot() + 1, null));
     }
 
     private void require(Seen seen, TableState end) {
@@ -142,23 +203,26 @@ public final class LogCheck {
 
     /** For a slot that was stored but not confirmed. Once its term has ended, its number may be another's. */
     void requireUnlessFenced(SlotId stored, long ordinal) {
-        if (!log.holdsOrHasPassed(stored) && log.terms().newest() == ordinal) {
+        if (!log.holdsOrHasPassed(stored) && log.terms().newest() == ordinal && !isPutBack(stored)) {
             throw stopFor(stored);
         }
     }
 
     /** Stops the table for what other processes have missed, or if it has not got as far as its milestone. */
     public void heedNotices() {
-        together(this::heedLosses, this::heedMilestone);
+        together(this::heedLosses, () -> heed(log.milestones().reach()));
     }
 
-    private void heedMilestone() {
-        log.milestones().newest().filter(this::lacks).ifPresent(reached -> require(reached.slotId()));
+    private void heed(Reach reach) {
+        reach.confirmed().filter(this::lacks).ifPresent(reached -> require(reached.slotId()));
     }
 
     /** A log that is gone altogether gets a message of its own, from whoever would serve it. */
     private boolean lacks(Milestones.Milestone reached) {
-        return !log.holdsOrHasPassed(reached.slotId()) && !log.listing().isGone() && !goesOnFrom(reached);
+        return !log.holdsOrHasPassed(reached.slotId())
+                && !log.listing().isGone()
+                && !goesOnFrom(reached)
+                && !isPutBack(reached.slotId());
     }
 
     public LocalMilestone localMilestone() {
@@ -177,6 +241,10 @@ public final class LogCheck {
     /** Keeps processes that never saw {@code confirmed} from serving a log that lacks it. */
     public void recordMilestone(TableState confirmed) {
         addMilestone(confirmed);
+        pruneMilestones();
+    }
+
+    public void pruneMilestones() {
         tryTo("delete milestones", log.milestones()::prune);
     }
 
@@ -186,7 +254,7 @@ public final class LogCheck {
             // A write would make the folders of a store that has been moved away, which would be in the way of its
             // return.
             if (confirmed.stamp() != null
-                    && !log.milestones().covers(confirmed.slot())
+                    && !log.milestones().states(confirmed.slot())
                     && log.binding().isKept()) {
                 log.milestones().add(milestoneOf(confirmed));
             }
@@ -213,7 +281,11 @@ public final class LogCheck {
             return;
         }
         try {
-            if (log.milestones().newest().filter(isEnough).isEmpty()) {
+            if (log.milestones()
+                    .reach()
+                    .coveredUpTo(milestoneOf(served))
+                    .filter(isEnough)
+                    .isEmpty()) {
                 requireMilestone(served.slot(), milestoneOf(served));
             }
         } catch (StoreException e) {

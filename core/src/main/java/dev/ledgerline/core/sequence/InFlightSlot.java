@@ -3,8 +3,11 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
@@ -37,6 +40,9 @@ final class InFlightSlot {
     /** Null if there is nothing to write. */
     final @Nullable Slot slot;
 
+    /** Null too if the slot has none. */
+    final @Nullable SlotCopy copy;
+
     /** Why it is {@link Outcome#OVERTAKEN}. */
     volatile String doubt = "";
 
@@ -49,17 +55,28 @@ final class InFlightSlot {
     private final long ordinal;
     private final Log log;
     private final WriteCheck check;
+    private final LogCheck requests;
     private final SlotId confirmed;
     private final Platform platform;
     private volatile byte @Nullable [] bytes;
+    private volatile boolean isCopied;
 
-    InFlightSlot(Draft draft, Entry.Fence term, SlotId confirmed, Log log, WriteCheck check, Platform platform) {
+    InFlightSlot(
+            Draft draft,
+            Entry.Fence term,
+            Milestone confirmed,
+            Log log,
+            WriteCheck check,
+            LogCheck requests,
+            Platform platform) {
         this.draft = draft;
-        this.slot = draft.isEmpty() ? null : draft.toSlot(term.term(), confirmed.number());
+        this.slot = draft.isEmpty() ? null : draft.toSlot(term.term(), confirmed.slot());
+        this.copy = slot == null ? null : SecondRecord.after(draft.base(), log).copyOf(draft.result(), confirmed);
         this.ordinal = term.ordinal();
         this.log = log;
         this.check = check;
-        this.confirmed = confirmed;
+        this.requests = requests;
+        this.confirmed = confirmed.slotId();
         this.platform = platform;
         this.sentNanos = platform.nanoTime();
     }
@@ -100,17 +117,31 @@ final class InFlightSlot {
 
     private Outcome fill(Slot slot) {
         try {
-            Runnable write = () -> {
-                if (!isStored) {
-                    log.put(ordinal, slot, bytes());
-                    isStored = true;
-                }
-            };
-            return check.isInLog(confirmed, draft.result(), write) ? Outcome.WON : Outcome.LOST;
+            return check.isInLog(confirmed, draft.result(), () -> store(slot)) ? Outcome.WON : Outcome.LOST;
         } catch (CorruptException | TableEndedException e) {
             doubt = e.detail();
             return Outcome.OVERTAKEN;
         }
+    }
+
+    /** In a directory the slot comes first, so that a full disk leaves no copy alone. */
+    private void store(Slot slot) {
+        byte[] sealed = bytes();
+        Runnable first = () -> {
+            if (!isStored) {
+                log.put(ordinal, slot, sealed);
+                isStored = true;
+            }
+        };
+        SlotCopy second = isCopied ? null : copy;
+        if (second == null) {
+            first.run();
+            return;
+        }
+        requests.together(first, () -> {
+            log.milestones().put(second, sealed);
+            isCopied = true;
+        });
     }
 
     /** A refusal, or "nothing to do", is an answer too, and must not come from old state. */

@@ -24,7 +24,11 @@ final class Pipeline {
     /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
     private static final int SLOTS_PER_WRITE = 14;
 
+    /** As they do in a process without background work. */
+    private static final int PILE_OF_MILESTONES = 500;
+
     private final Head head;
+    private final Milestones milestones;
     private final Platform platform;
     private final RecentSlots recent;
     private final Runnable endTerm;
@@ -34,8 +38,15 @@ final class Pipeline {
     private volatile Milestones.Milestone reached;
     private long usualWriteNanos;
 
-    Pipeline(Head head, Platform platform, RecentSlots recent, TableState start, Runnable endTerm) {
+    Pipeline(
+            Head head,
+            Milestones milestones,
+            Platform platform,
+            RecentSlots recent,
+            TableState start,
+            Runnable endTerm) {
         this.head = head;
+        this.milestones = milestones;
         this.platform = platform;
         this.recent = recent;
         this.endTerm = endTerm;
@@ -50,6 +61,10 @@ final class Pipeline {
 
     SlotId confirmed() {
         return confirmed;
+    }
+
+    Milestones.Milestone reached() {
+        return reached;
     }
 
     long lastSent() {
@@ -152,14 +167,22 @@ final class Pipeline {
         if (flight.slot != null) {
             confirmed = LogCheck.lastOf(flight.draft.result());
             reached = LogCheck.milestoneOf(flight.draft.result());
+            if (flight.copy != null) {
+                milestones.noteConfirmed(flight.copy);
+            }
             recent.add(confirmed.number(), flight.bytes());
             head.offer(flight.draft.base(), flight.draft.result());
         }
         long slot = confirmed.number();
         answers.add(answerWhen(flight, () -> record(slot)));
+        // No background work follows the last slot of a table that is dropped.
+        boolean isLast = flight.copy != null && flight.draft.result().sequencer() == null;
+        if (isLast || milestones.unpruned() >= PILE_OF_MILESTONES) {
+            answers.add(head.check()::pruneMilestones);
+        }
     }
 
-    /** Runs outside the lock, and covers all that is confirmed by then. Returns what to answer if it fails. */
+    /** Has nothing to do for a slot with a copy. Runs outside the lock, and covers all that is confirmed by then. Returns what to answer if it fails. */
     private @Nullable RuntimeException record(long slot) {
         try {
             head.check().requireMilestone(slot, reached);

@@ -69,7 +69,7 @@ public final class Sequencer {
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
-        this.pipeline = new Pipeline(head, platform, recent, start, this::end);
+        this.pipeline = new Pipeline(head, log.milestones(), platform, recent, start, this::end);
     }
 
     /** Until this is called, proposals only wait. */
@@ -335,7 +335,7 @@ public final class Sequencer {
         if (more != null) {
             forgetting = more.after(forgetting);
         }
-        InFlightSlot flight = new InFlightSlot(draft, fence, pipeline.confirmed(), log, check, platform);
+        InFlightSlot flight = new InFlightSlot(draft, fence, pipeline.reached(), log, check, head.check(), platform);
         pipeline.add(flight);
         return flight;
     }

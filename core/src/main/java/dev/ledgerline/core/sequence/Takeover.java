@@ -28,6 +28,7 @@ public final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
     private static final int MAX_ROUNDS = 6;
     private static final int MARKER_ATTEMPTS = 3;
+    private static final int WORTH_PRUNING = 32;
 
     private final Storage storage;
     private final Log log;
@@ -132,6 +133,15 @@ public final class Takeover {
         }
     }
 
+    /** The same for background work, which spares a busy log the requests. */
+    public void tendMilestones() {
+        if (SecondRecord.after(head.peek(), log).wantsMilestone(head.sinceLastMove())) {
+            recordMilestone();
+        } else if (log.milestones().unpruned() >= WORTH_PRUNING) {
+            head.check().pruneMilestones();
+        }
+    }
+
     /** Logs that this process leads, unless the log is still being prepared, and may never be a table's. */
     public void announce() {
         if (log.binding().record() != null) {
@@ -222,16 +232,23 @@ public final class Takeover {
         TableState end = end(seen, term.get());
         AtomicBoolean isCondemned = new AtomicBoolean();
         Entry.Fence fence = null;
-        if (end != null) {
+        while (end != null) {
+            TableState found = end;
             AtomicBoolean isHeld = new AtomicBoolean();
+            AtomicBoolean goesOn = new AtomicBoolean();
             // Whoever finds a loss or condemns the log after these looks deletes the new marker.
             head.check()
                     .together(
-                            () -> head.check().corroborate(end),
+                            () -> goesOn.set(head.check().corroborate(found)),
                             log.copyWatch()::look,
                             () -> isCondemned.set(log.binding().isCondemned()),
-                            () -> isHeld.set(log.holds(LogCheck.lastOf(end))));
-            fence = isHeld.get() ? fence(end, term.get(), address, isCondemned.get()) : null;
+                            () -> isHeld.set(log.holds(LogCheck.lastOf(found))));
+            if (!goesOn.get()) {
+                fence = isHeld.get() ? fence(found, term.get(), address, isCondemned.get()) : null;
+                break;
+            }
+            // A slot that only its copy showed may have been acknowledged.
+            end = laterEnd(found);
         }
         TableState fenced = fence == null ? null : head.passFence(Objects.requireNonNull(end));
         if (fence != null && fenced != null) {
@@ -285,7 +302,18 @@ public final class Takeover {
         boolean isSameTerm = isOfEarlierFormat(seen)
                 ? !isOfEarlierFormat(end) && end.termOrdinal() == 0
                 : end.digest() == seen.digest();
-        return isSameTerm && !isSealed(end) && end.features().isWritable() ? end : null;
+        return isSameTerm && mayFollow(end) ? end : null;
+    }
+
+    /** Reads on in a term that is known to have more slots. Null if it is not to be followed. */
+    private @Nullable TableState laterEnd(TableState end) {
+        TableState later = head.look();
+        boolean isSameTerm = end.stamp() != null && later.digest() == end.digest();
+        return isSameTerm && later.slot() > end.slot() && mayFollow(later) ? later : null;
+    }
+
+    private boolean mayFollow(TableState end) {
+        return !isSealed(end) && end.features().isWritable();
     }
 
     private static boolean isOfEarlierFormat(TableState state) {

@@ -87,7 +87,7 @@ public final class Maintenance implements AutoCloseable {
                 punctual("follow", FOLLOW_EVERY, this::follow),
                 watching,
                 kind("spread", 4, Duration.ofMillis(250), this::spread),
-                every("milestone", 8, Duration.ofMillis(500), TableMaintenance::recordMilestone),
+                every("milestone", 8, Duration.ofMillis(500), TableMaintenance::tendMilestones),
                 every(
                         "audit",
                         2,

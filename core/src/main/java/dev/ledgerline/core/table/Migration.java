@@ -53,6 +53,7 @@ final class Migration {
     private boolean run() {
         List<String> unexamined = migrate(catalog.unmigrated());
         if (!catalog.isMarked()) {
+            catalog.settleSlotCopies();
             catalog.mark(unexamined);
         }
         if (catalog.lacksMilestones()) {

@@ -18,6 +18,7 @@ import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.replay.HighestVersion;
 import dev.ledgerline.core.log.replay.Listing;
 import dev.ledgerline.core.log.state.TableState;
@@ -114,6 +115,7 @@ final class NameChanges {
 
     /** Returns the id of the table that {@code key} has created, now or before. */
     String create(NameKey key, String id, TableDefinition definition) {
+        Features features = Features.NONE.copyingSlots(catalog.settleSlotCopies());
         new OccupiedFolders(root).noteRoot(definition.root());
         return attempt(key.name(), holder -> {
             String earlier = key.outcome(holder.state);
@@ -128,7 +130,7 @@ final class NameChanges {
             }
             OpenTable prepared = tables.prepare(Binding.unpublished(key.name(), placement));
             try {
-                prepared.router().send(new Request.Create(key.hash(), id, definition));
+                prepared.router().send(new Request.Create(key.hash(), id, definition, features));
             } catch (LedgerlineException e) {
                 requireDamage(e);
                 // A rival has had the name's folder and was dropped, and somebody has removed it.

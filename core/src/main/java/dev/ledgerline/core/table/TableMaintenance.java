@@ -164,6 +164,10 @@ final class TableMaintenance {
         });
     }
 
+    void tendMilestones() {
+        table.takeover().tendMilestones();
+    }
+
     void recordMilestone() {
         table.takeover().recordMilestone();
     }

@@ -9,6 +9,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.snapshot.DeadRows;
@@ -82,6 +83,18 @@ final class ObjectCheck {
         RootName floor = Roots.floorOf(head);
         if (floor != null && floor.slot() == firstSlot) {
             check(() -> layout(roots.read(floor).layout()));
+        }
+    }
+
+    /** Nothing is lost with a damaged copy, but it could not put its slot back. */
+    void lastCopies() {
+        for (SlotCopy copy : log.milestones().reach().lastCopies()) {
+            byte[] bytes =
+                    log.listing().isInLog(copy.slotName()) ? log.milestones().read(copy) : null;
+            if (bytes != null && !Envelope.SLOT.isIntact(bytes)) {
+                report("The catalog's copy of slot " + copy.slot()
+                        + " is damaged. Any later write replaces it, as `ledgerline checkpoint --full` does.");
+            }
         }
     }
 

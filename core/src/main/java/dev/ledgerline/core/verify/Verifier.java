@@ -106,6 +106,7 @@ public final class Verifier {
                 .claims()
                 .forEach(claim -> found.check(() -> copies.problems(claim).forEach(found::report)));
         found.roots(head, startSlot);
+        found.check(found::lastCopies);
         head.merges().forEach(merge -> found.merge(merge, head.definition()));
         AtomicBoolean hasLostSlot = new AtomicBoolean();
         found.slots(head, startSlot, loss -> {

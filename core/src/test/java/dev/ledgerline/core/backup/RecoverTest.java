@@ -105,6 +105,41 @@ class RecoverTest {
     }
 
     @Test
+    void aStoreThatHasLostItsLastSlotIsRecoveredWithItAndLeftAsItIs() {
+        List<String> slots = site.names(Site.relative(node.info().logLocation()) + "/log/");
+        node.append("last");
+        Map<String, String> all = node.contents();
+        List<String> later = site.names(Site.relative(node.info().logLocation()) + "/log/");
+        site.objects().delete(later.subList(slots.size(), later.size()));
+        List<String> left = site.names("served/");
+        Node elsewhere = site.start("elsewhere");
+
+        new Recover(elsewhere.copier(), Site.FREE)
+                .run(
+                        elsewhere.store.under(Site.SERVED),
+                        NAME,
+                        elsewhere.recoveries()::begin,
+                        elsewhere.recoveries()::publish);
+
+        assertThat(elsewhere.contents()).isEqualTo(all).containsKey("last");
+        assertThat(site.names("served/")).isEqualTo(left);
+    }
+
+    @Test
+    void theStoreThatItGoesToDecidesWhetherSlotsHaveCopies() {
+        TableFixture.markAsOld(site.store.under("old"));
+
+        for (String store : List.of("old", "new")) {
+            Node elsewhere = site.start(store);
+            elsewhere.recover(Site.FREE);
+            elsewhere.append("next");
+        }
+
+        assertThat(site.names("old/_catalog/")).noneMatch(name -> name.contains(TableFixture.SLOT_COPY));
+        assertThat(site.names("new/_catalog/")).anyMatch(name -> name.contains(TableFixture.SLOT_COPY));
+    }
+
+    @Test
     void aNameThatIsTakenNeedsReplace() {
         assertRefused(ErrorCode.CONFLICT, () -> node.recover(FREE)).hasMessageContaining("--replace");
         assertThat(site.names("served/t~")).isEmpty();
@@ -351,6 +386,9 @@ class RecoverTest {
         List<String> slots = site.names(Site.relative(node.info().logLocation()) + "/log/").stream()
                 .toList();
         site.remove(slots.get(slots.size() - 1));
+        site.names("served/_catalog/").stream()
+                .filter(name -> name.contains(TableFixture.SLOT_COPY))
+                .forEach(site::remove);
         assertRefused(ErrorCode.CORRUPT, () -> node.append("refused"));
 
         assertRefused(ErrorCode.CORRUPT, () -> node.recover(REPLACE, "served"))

@@ -23,6 +23,16 @@ final class CommitPromises {
         }
     }
 
+    /** That goes for a repeat too. A copy of a slot that a fence has left out does not count. */
+    record AnAcknowledgedCommitHasASecondRecord(Truth truth) implements Promise {
+        @Override
+        public void acknowledged(Write.Attempt attempt, long version) {
+            if (!attempt.write.skipped) {
+                assertThat(truth.hasSecondRecord(version)).as(attempt.author).isTrue();
+            }
+        }
+    }
+
     record ACommitAppearsOnce(Truth truth) implements Promise {
         @Override
         public void landed(Truth.Version version) {

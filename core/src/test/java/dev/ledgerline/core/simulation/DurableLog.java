@@ -9,11 +9,13 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
+import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.table.TableFixture;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The entries of the logs that one name stands for in turn, as their slots and records become durable. */
 final class DurableLog {
@@ -138,19 +140,38 @@ final class DurableLog {
         if (slot != null || durable(folder + new SlotName(ordinal, term, nextSlot + 1).objectName()) != null) {
             world.truth.count("slot left out");
         }
+        if (copiesOf(nextSlot).findAny().isPresent()
+                || copiesOf(nextSlot + 1).findAny().isPresent()) {
+            world.truth.count("copy left out");
+        }
         if (fence.entries().size() > 1) {
             world.truth.count("vacant term");
         }
         return fence;
     }
 
-    /** The slots that may have been stored, and that a fence may yet leave out. */
+    /** The slots and copies that may have been stored, and that a fence may yet leave out. */
     List<String> unsettled() {
         return nextSlotName == null
                 ? List.of()
                 : LongStream.range(nextSlot, nextSlot + Log.MAX_IN_FLIGHT)
-                        .mapToObj(slot -> folder + new SlotName(ordinal, term, slot).objectName())
+                        .boxed()
+                        .flatMap(slot -> Stream.concat(
+                                Stream.of(folder + new SlotName(ordinal, term, slot).objectName()), copiesOf(slot)))
                         .toList();
+    }
+
+    /** The durable milestones and copies of the log. */
+    Stream<String> secondRecords() {
+        return world.store.objects().list(Catalog.FOLDER + name + "/0-reached", "", Integer.MAX_VALUE).stream()
+                .filter(world.store::isDurable);
+    }
+
+    /** In the last term. */
+    private Stream<String> copiesOf(long slot) {
+        return secondRecords()
+                .filter(object -> object.contains("/" + Ordinals.descending(slot) + "-")
+                        && object.contains(TableFixture.SLOT_COPY + ordinal + "-"));
     }
 
     private Slot durable(String slot) {

@@ -4,6 +4,7 @@ import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.TableFixture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,8 +62,8 @@ final class Faults {
     Duration latency(StoreStep step) {
         boolean isSlow = active
                 && world.scenario.slotMillis() > 0
-                && (Kind.CREATE.of("/log/").test(step)
-                        || Kind.CREATED.of("/log/").test(step));
+                && (step.kind() == Kind.CREATE || step.kind() == Kind.CREATED)
+                && (step.name().contains("/log/") || step.name().contains(TableFixture.SLOT_COPY));
         boolean isHeldUp = isSlow && world.chance(10);
         if (isHeldUp && step.kind() == Kind.CREATE) {
             whileSlotIsHeldUp.run();

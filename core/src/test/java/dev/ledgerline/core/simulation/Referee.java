@@ -31,6 +31,7 @@ final class Referee {
         this.truth = world.truth;
         this.promises = List.of(
                 new CommitPromises.AnAcknowledgedCommitIsDurable(truth),
+                new CommitPromises.AnAcknowledgedCommitHasASecondRecord(truth),
                 new CommitPromises.ACommitAppearsOnce(truth),
                 new CommitPromises.ACommitIsWholeAndTakesTheNextVersion(truth),
                 new CommitPromises.ARefusedRequestWritesNothing(truth),

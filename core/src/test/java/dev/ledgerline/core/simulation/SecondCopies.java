@@ -3,6 +3,7 @@ package dev.ledgerline.core.simulation;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.TableFixture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +15,17 @@ import java.util.Random;
  * its object has been deleted, or stored anew. It has random numbers of its own, and so leaves a seed's other draws alone.
  */
 final class SecondCopies {
-    private static final Map<String, String> KINDS =
-            Map.of("/terms/", "marker", "/log/", "slot", "/runs/", "run", "/checkpoints/", "root");
+    private static final Map<String, String> KINDS = Map.of(
+            "/terms/",
+            "marker",
+            "/log/",
+            "slot",
+            "/runs/",
+            "run",
+            "/checkpoints/",
+            "root",
+            TableFixture.SLOT_COPY,
+            "copy");
     private static final Duration SIGNATURE_LASTS = Duration.ofSeconds(4);
     private static final int STEPS_BETWEEN_LOOKS = 8;
 

@@ -28,8 +28,12 @@ final class Simulation {
     /** One seed in so many begins with tables of format 2. */
     private static final int MIGRATING_EVERY = 8;
 
+    /** One in so many others has a store of release 0.4.0, without copies of slots. */
+    private static final int OLD_STORE_EVERY = 4;
+
     private final World world;
     private final OldTables oldTables;
+    private final boolean isOldStore;
     private boolean loaded = true;
 
     /** How a simulation went. {@code failure} is null if every promise held. */
@@ -37,6 +41,7 @@ final class Simulation {
 
     private Simulation(World world, long seed) {
         this.world = world;
+        this.isOldStore = seed % OLD_STORE_EVERY == 1;
         this.oldTables = seed % MIGRATING_EVERY == 0 ? new OldTables(world) : null;
     }
 
@@ -49,6 +54,9 @@ final class Simulation {
     }
 
     private void play() {
+        if (isOldStore) {
+            TableFixture.markAsOld(world.store.objects());
+        }
         for (int i = 0; i < world.scenario.coordinators(); i++) {
             world.network.start("coordinator" + i);
         }

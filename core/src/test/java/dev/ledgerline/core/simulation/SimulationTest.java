@@ -43,6 +43,7 @@ class SimulationTest {
                             "run came back",
                             "root came back",
                             "delete landed twice")
+                    .containsKeys("copy came back", "copy left out")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
                     .containsKeys("range lent", "range lent amid disagreement")

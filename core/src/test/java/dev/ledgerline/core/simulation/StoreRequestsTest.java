@@ -30,14 +30,14 @@ class StoreRequestsTest {
     private record Cost(long requests, long listings, long roundTrips) {}
 
     @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
-    @CsvSource({"true,0,10,3", "true,5,8,3", "false,0,9,9", "false,5,9,9"})
+    @CsvSource({"true,0,10,2", "true,5,8,2", "false,0,9,9", "false,5,9,9"})
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));
     }
 
     @ParameterizedTest(name = "remote: {0}")
-    @CsvSource({"true,9,4", "false,10,10"})
+    @CsvSource({"true,9,3", "false,10,10"})
     void aCommitThatNeedsItsFile(boolean remote, int requests, int roundTrips) {
         definition = TableFixture.DEFINITION;
 

@@ -2,7 +2,9 @@ package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.Position;
 import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RunRef;
@@ -86,6 +88,20 @@ final class Truth {
                 reveal(model.version());
             }
         } while (log.advance((entry, slot) -> take(entry, slot, judge)));
+    }
+
+    /** Whether the store could lose the slot of this version, and still show that it had it. */
+    boolean hasSecondRecord(long number) {
+        Entry.Commit commit = version(number).commit;
+        return log.secondRecords().anyMatch(object -> {
+            String last = object.substring(object.lastIndexOf('/') + 1);
+            String confirmed = last.replaceFirst(".*-after-", "");
+            return Long.parseLong(confirmed.split("-", -1)[1]) >= number
+                    || (last.contains(TableFixture.SLOT_COPY)
+                            && Envelope.SLOT.read(world.store.objects(), object, Slot.class).commits().stream()
+                                    .anyMatch(copied -> copied.version() == number
+                                            && copied.author().equals(commit.author())));
+        });
     }
 
     List<String> unsettledSlots() {

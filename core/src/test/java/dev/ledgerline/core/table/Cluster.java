@@ -6,6 +6,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.condition.Condition;
@@ -63,7 +64,15 @@ final class Cluster implements AutoCloseable {
     }
 
     Cluster(TableDefinition definition) {
+        this(definition, false);
+    }
+
+    /** @param isOldStore whether release 0.4.0 has served it, so that slots have no copies, and milestones follow them */
+    Cluster(TableDefinition definition, boolean isOldStore) {
         this(new Model(), new ManualClock(1), new MemoryStore());
+        if (isOldStore) {
+            TableFixture.markAsOld(store.objects());
+        }
         start().ledger.create(TableFixture.NAME, definition);
     }
 
@@ -144,6 +153,18 @@ final class Cluster implements AutoCloseable {
 
     List<String> objects(String folder) {
         return store.objects().list(logFolder() + folder, "", Integer.MAX_VALUE);
+    }
+
+    /** Of slots, the last first. */
+    List<String> copies() {
+        return store.objects().list(Catalog.FOLDER, "", Integer.MAX_VALUE).stream()
+                .filter(name -> name.contains(TableFixture.SLOT_COPY))
+                .toList();
+    }
+
+    /** Afterwards only their names tell of the last slots, as a milestone's does. */
+    void damageCopies() {
+        copies().forEach(name -> store.objects().truncate(name, 10));
     }
 
     /** As if the last commits had never been answered, or the store had lost this record of them too. */

@@ -16,17 +16,26 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A repeat that comes between its first copy's slot and that slot's milestone is not acknowledged without one. */
+/** A repeat that comes between its first copy's slot and its milestone or copy is not acknowledged without a second record. */
+@ParameterizedClass(name = "in a store without copies of slots: {0}")
+@ValueSource(booleans = {false, true})
 class EarlyRepeatsTest {
     private static final Predicate<StoreStep> MILESTONE = Kind.CREATE.of("-reached-");
     private static final MergeRequest MERGE = MergeRequest.of(null, 1);
 
-    private final Cluster cluster = new Cluster(Cluster.DEFINITION.withCheckpointInterval(100));
-    private final Cluster.Node sequencer = cluster.start("sequencer");
-    private final Cluster.Node follower = cluster.start("follower");
+    private final Cluster cluster;
+    private final Cluster.Node sequencer;
+    private final Cluster.Node follower;
+
+    EarlyRepeatsTest(boolean isOldStore) {
+        this.cluster = new Cluster(Cluster.DEFINITION.withCheckpointInterval(100), isOldStore);
+        this.sequencer = cluster.start("sequencer");
+        this.follower = cluster.start("follower");
+    }
 
     @BeforeEach
     void lead() {

@@ -138,12 +138,13 @@ class LostObjectsTest {
         }
     }
 
-    @ParameterizedTest(name = "remote: {0}")
-    @ValueSource(booleans = {false, true})
-    void aSequencerWhoseLastSlotIsLostStopsUntilItIsPutBack(boolean remote) {
-        try (Cluster cluster = withoutCheckpoints()) {
+    @ParameterizedTest(name = "remote: {0}, in a store without copies of slots: {1}")
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aSequencerWhoseLastSlotIsLostStopsUntilItIsPutBack(boolean remote, boolean isOldStore) {
+        try (Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL, isOldStore)) {
             Node a = remote ? cluster.startRemote("a") : cluster.start("a");
             a.append(3);
+            cluster.store.objects().delete(cluster.copies());
             String last = cluster.logFolder()
                     + cluster.slotName(a.table().log().head().peek().slot());
             byte[] bytes = cluster.store.objects().read(last);
@@ -162,12 +163,13 @@ class LostObjectsTest {
         }
     }
 
-    @ParameterizedTest(name = "remote: {0}")
-    @ValueSource(booleans = {false, true})
-    void aSlotThatIsLostFromTheVeryEndIsMissedByAllOnceItsWitnessHasLooked(boolean remote) {
-        try (Cluster cluster = withoutCheckpoints()) {
+    @ParameterizedTest(name = "remote: {0}, in a store without copies of slots: {1}")
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aSlotThatIsLostFromTheVeryEndIsMissedByAllOnceItsWitnessHasLooked(boolean remote, boolean isOldStore) {
+        try (Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL, isOldStore)) {
             Node a = remote ? cluster.startRemote("a") : cluster.start("a");
             a.append(3);
+            cluster.store.objects().delete(cluster.copies());
             List<String> slots = cluster.objects("log/");
             cluster.store.objects().delete(slots.subList(slots.size() - 1, slots.size()));
 

@@ -22,14 +22,15 @@ class RemoteProbeTest {
             writer.append(2);
 
             assertThat(slotsAskedByAProbe(follower))
-                    .as("two new slots, the last that it knew, and the milestone")
-                    .containsExactly(known + 1, known + 2, known, known + 2);
-            assertThat(slotsAskedByAProbe(follower)).as("none since").containsExactly(known + 2, known + 2);
+                    .as("two new slots, the last that it knew, and the one that the last copy states")
+                    .containsExactly(known + 1, known + 2, known, known + 1);
+            assertThat(slotsAskedByAProbe(follower)).as("none since").containsExactly(known + 2, known + 1);
         }
     }
 
+    /** One that the first reading lacked may have been lost and put back, so that is followed by one more. */
     @Test
-    void aSlotThatLandsDuringAProbeIsLeftForTheNext() {
+    void aSlotThatLandsDuringAProbesSecondReadingIsLeftForTheNext() {
         try (Cluster cluster = new Cluster(TableFixture.DEFINITION)) {
             Cluster.Node writer = cluster.start();
             Cluster.Node follower = cluster.start();
@@ -38,9 +39,11 @@ class RemoteProbeTest {
             long known = follower.table().log().head().current().slot();
             writer.append(1);
             follower.store.at(0, StoreStep.Kind.ANSWER.of(cluster.slotName(known + 1)), () -> writer.append(3));
+            // The first look at it is for its copy's sake.
+            follower.store.at(1, StoreStep.Kind.ANSWER.of(cluster.slotName(known + 4)), () -> writer.append(2));
 
-            assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 1);
             assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 4);
+            assertThat(follower.table().log().head().current().slot()).isEqualTo(known + 6);
             follower.assertCurrent();
         }
     }

@@ -66,6 +66,8 @@ class RestoreByHandTest {
         assertThat(follower.version()).isEqualTo(5);
         assertThat(follower.version()).isEqualTo(5);
         send(serving, "undone");
+        // A whole copy would put the slot back.
+        cluster.damageCopies();
         putBack(backup);
 
         assertRefused(ErrorCode.CORRUPT, follower::version);

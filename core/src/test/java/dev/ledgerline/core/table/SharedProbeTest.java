@@ -24,8 +24,8 @@ class SharedProbeTest {
             FutureTask<Long> later =
                     new FutureTask<>(() -> read.describe(At.newest()).version());
 
-            // The probe has found its slot absent, and has not yet heard.
-            store.at(0, Kind.ANSWER.of("/log/0"), () -> {
+            // The probe has found its slot and that slot's copy absent, and has not yet heard.
+            store.at(0, Kind.ANSWER.of("-reached-"), () -> {
                 TableFixture.commit(written, Edit.add("a", 1), true, CommitOptions.NONE);
                 Thread thread = new Thread(later);
                 thread.start();

@@ -44,6 +44,10 @@ import java.util.function.UnaryOperator;
 /** One table in one process, beside its model. Closing it fails the test on leaked memory or spill files. */
 public final class TableFixture implements AutoCloseable {
     public static final String NAME = "t";
+
+    /** In the name of a slot's copy, and of nothing else. */
+    public static final String SLOT_COPY = "-copy-t";
+
     public static final TableDefinition DEFINITION =
             TableDefinition.of(List.of(Field.of("id", DataType.Primitive.LONG)), List.of());
 
@@ -230,5 +234,10 @@ public final class TableFixture implements AutoCloseable {
     public void close() {
         ledger.planner().close();
         resources.close();
+    }
+
+    /** Leaves an empty store as a coordinator of release 0.4.0 does. */
+    public static void markAsOld(Store root) {
+        Envelope.CATALOG.create(root, Catalog.FOLDER + "_migrated", new Catalog.Mark(List.of()));
     }
 }

@@ -18,14 +18,24 @@ import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table's folder is being copied into place by hand, and lacks only slots that no running coordinator has seen. */
+@ParameterizedClass(name = "in a store without copies of slots: {0}")
+@ValueSource(booleans = {false, true})
 class UnfinishedCopyTest {
     @AutoClose
-    private final Cluster cluster = new Cluster(TableFixture.FILES_OPTIONAL);
+    private final Cluster cluster;
+
+    private final boolean isOldStore;
+
+    UnfinishedCopyTest(boolean isOldStore) {
+        this.cluster = new Cluster(TableFixture.FILES_OPTIONAL, isOldStore);
+        this.isOldStore = isOldStore;
+    }
 
     @ParameterizedTest(name = "remote: {0}, stopped cleanly: {1}, {2} slots to come")
     @CsvSource({"false,true,1", "false,true,4", "false,false,1", "false,false,3", "true,true,3", "true,false,1"})
@@ -166,7 +176,7 @@ class UnfinishedCopyTest {
         cluster.clock.advance(Duration.ofMinutes(1));
         node.ledger.tidy();
 
-        assertThat(busy.indexOf(Catalog.nameOf(TableFixture.NAME, 0))).isOne();
+        assertThat(busy.indexOf(Catalog.nameOf(TableFixture.NAME, 0))).isEqualTo(isOldStore ? 1 : 2);
         assertThat(catalogObjects()).isEqualTo(busy);
     }
 
@@ -178,7 +188,9 @@ class UnfinishedCopyTest {
         return remote ? cluster.startRemote(address) : cluster.start(address);
     }
 
+    /** A whole copy would put the last slot back, which {@link SlotCopiesTest} covers. */
     private Runnable holdBackLastSlots(int count) {
+        cluster.damageCopies();
         MemoryStore whole = cluster.store.durableObjects();
         List<String> slots = cluster.objects("log/");
         List<String> last = slots.subList(slots.size() - count, slots.size());

@@ -4,21 +4,20 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Finds how far a log had got that may be damaged or gone, by its roots, its milestone and its last slots. */
+/** Finds how far a log had got that may be damaged or gone, by its roots, its milestones and its last slots. */
 public final class HighestVersion {
     private HighestVersion() {}
 
     public static long of(Store logFolder, Log log, Roots roots) {
         long highest = Math.max(
                 roots.newestFirst().findFirst().map(RootName::version).orElse(0L),
-                log.milestones().newest().map(Milestone::version).orElse(0L));
+                log.milestones().reach().highestVersion());
         Deque<String> last = new ArrayDeque<>();
         Listing.of(logFolder, SlotName.FOLDER)
                 .filter(object -> SlotName.parse(object).isPresent())

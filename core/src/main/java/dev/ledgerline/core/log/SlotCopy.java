@@ -1,0 +1,39 @@
+package dev.ledgerline.core.log;
+
+import dev.ledgerline.core.log.Milestones.Milestone;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The name of a slot's copy, which lies among the {@link Milestones}. It is sent beside the slot, so it may land alone,
+ * and a fence may leave its slot out.
+ *
+ * @param sent where the log stands if it has that slot
+ * @param ordinal of the slot's term
+ * @param confirmed the last slot that was confirmed when this one was sent. For that, the copy is as good as a milestone
+ */
+public record SlotCopy(Milestone sent, long ordinal, Milestone confirmed) {
+    private static final Pattern NAME = Pattern.compile("(.+)-copy-t(\\d{1,12})-after-(.+)");
+
+    static Optional<SlotCopy> parse(String objectName) {
+        Matcher name = NAME.matcher(objectName);
+        if (!name.matches()) {
+            return Optional.empty();
+        }
+        return Milestone.parse(name.group(1)).flatMap(sent -> Milestone.parse(name.group(3))
+                .map(confirmed -> new SlotCopy(sent, Long.parseLong(name.group(2)), confirmed)));
+    }
+
+    public long slot() {
+        return sent.slot();
+    }
+
+    public SlotName slotName() {
+        return new SlotName(ordinal, sent.stamp().term(), sent.slot());
+    }
+
+    public String objectName() {
+        return sent.objectName() + "-copy-t" + ordinal + "-after-" + confirmed.objectName();
+    }
+}
