@@ -51,4 +51,4 @@ It has no processor time. Times are p50; p99 in ms, and the price is for these P
 Only the first choice can reach 85 ms. It leaves $90 of the $350 a month for all other requests, so tenures must make those few. The twin after the median buys only the tail, for half the saving.
 
 `StoreRequestsTest` counts the same requests for a commit as before, in two round trips in place of three. The whole job has not been timed with copies yet.
-The budget for twins is 60 a second, and 50 slots a second now want 100, so that rate will lie between the rows until it is raised.
+The budget for twins was 60 a second, and 50 slots a second now want 100, so it is 120.

@@ -116,7 +116,6 @@ None of these has a test. They come on top of the known issues that have no link
 | Log | Correcting a slow store clock may age Iceberg writers' uncommitted files for vacuum. A long-paused follower's first commit gets `busy` | Read |
 | Log | An unknown position gave `outcome_unknown` while the sequencer was dead | Seen once |
 | Log | A deposed sequencer stopped a sound table for 13 s on versioned MinIO. [One cause](listing-missed-the-floor.md) is fixed, but the slot's age may not fit it | Seen once |
-| Log | Cleanup's read-back of a new floor passed a key index with a flipped bit in its first page, on a remote store. `RunKeys.verifyChecksums` reads the directory past the caches, but the pages through `newWindow()`, which takes kept copies. The fix is likely `uncached().newWindow()` | Seen once in the simulation, in a store without copies of slots; a later commit changed that seed's schedule |
 | Log | On versioned MinIO, a listing beside the pruning of milestones may show none, which skips one look for lost slots. The check of a store races only plain PUTs, though MinIO's fences go in parts | Read |
 | Log | With 1,200 clients on 1,200 tables at 256 MiB, on an overloaded machine, over 90% got `busy`. A repeated full checkpoint got no answer in 90 s after store faults | Seen once |
 | Commands | A query's own `x::VARCHAR = '-nan'` may miss rows, through [DuckDB's statistics](negative-nan-broke-the-row-feed.md) | Seen in DuckDB alone |

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.ledgerline.api.KeyHash;
+import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.keys.KeyedRuns.Files;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -15,11 +16,13 @@ import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.verify.Inspector;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -197,6 +200,30 @@ class KeyIndexTest {
                 .filter(section -> objects.checksum(section, bytes, offset) == in.getInt(offset + section.length() - 4))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @Test
+    void aKeptCopyHidesNoDamageInTheStore() {
+        try (KeyedRuns fixture = new KeyedRuns(110 << 20)) {
+            RunRef ref = fixture.write(Files.random(new Random(3), 40, 60), 0).ref();
+            String name = ref.id().objectName("keys0");
+            BlockCache blocks = new BlockCache(fixture.store, fixture.runs.resources());
+            byte[] whole = fixture.store.read(name);
+            assertThat(blocks.object(name).keep("table", () -> List.of(new Span(0, whole.length)), whole))
+                    .isTrue();
+            fixture.store.damage(name, bytes -> {
+                byte[] changed = bytes.clone();
+                changed[0] ^= 1;
+                return changed;
+            });
+
+            Run run = new Runs(blocks, fixture.runs.resources()).reopen(ref);
+            assertEquals(
+                    name,
+                    assertThrows(CorruptException.class, () -> run.verifyChecksums(() -> {}))
+                            .objectName());
+            blocks.delete(List.of(name));
+        }
     }
 
     private static Run replace(KeyedRuns fixture, RunRef ref, String name, ByteBuffer content) {

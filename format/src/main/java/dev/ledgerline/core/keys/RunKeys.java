@@ -108,7 +108,7 @@ public final class RunKeys {
 
     /** Checks only that the store holds every byte of the chosen objects as it was written. */
     public void verifyChecksums(IntPredicate isChosen, Runnable pause) {
-        Window window = newWindow();
+        Window window = uncached().newWindow();
         for (Directory.Column column : uncached().listed()) {
             Extent bitmap = column.rowsWithoutKeys();
             if (bitmap.length() > 0 && isChosen.test(bitmap.object())) {

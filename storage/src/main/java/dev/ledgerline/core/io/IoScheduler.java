@@ -38,7 +38,7 @@ public final class IoScheduler {
     private static final int MOST_HEDGES = 3;
     private static final int READ_HEDGES_PER_SECOND = 5;
     private static final int SLOT_HEDGES_PER_SECOND = 12;
-    private static final int TWINS_PER_SECOND = 60;
+    private static final int TWINS_PER_SECOND = 120;
     private static final Duration LONG_WAIT = Duration.ofHours(1);
 
     private static final ThreadLocal<Connections.Place> CURRENT = new ThreadLocal<>();
