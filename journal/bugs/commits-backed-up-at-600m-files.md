@@ -7,7 +7,7 @@ Open: not reproduced on one machine. Listed as J24 and J30. Breaks F1.
 **How it showed** With 500 commits a second and three merges, commits waited up to 34 s, and the table changed hands again and again. Plans have also collapsed on starved machines.
 
 **Cause** Not known. Two things that feed such a spiral were found at a small size: [repeated checks](repeated-checks-fed-an-overload.md) and [needless takeovers](cut-off-coordinator-took-the-table-back.md).
-The guess that the cache loses the digests of runs was not tested.
+The guess that the cache lost the digests of runs was right, and [that is fixed](../findings-of-forwarded-commits.md).
 
 **Tried** Up to 900 writers sent commits of 100 files for a minute to three coordinators of 256 MiB, on a MinIO in memory, and gave each up after 2 s. One coordinator was frozen for 3 s.
 Thirty other writers waited up to 5.6 s, and under 0.1 s from three seconds after the flood. That run had those two fixes, and no merges or plans.

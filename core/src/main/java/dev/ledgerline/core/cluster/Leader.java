@@ -8,7 +8,6 @@ import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.snapshot.Findings;
-import dev.ledgerline.core.log.snapshot.RunSets;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunId;
@@ -42,16 +41,16 @@ public final class Leader {
     private final MergeTracker merges;
     private final Claims claims;
     private final Pins pins;
-    private final RunSets runSets;
+    private final FindingsCount findingsCount;
 
-    public Leader(TableLog table, Planner planner, BackgroundJobs jobs) {
+    public Leader(TableLog table, Planner planner, BackgroundJobs jobs, FindingsCount findingsCount) {
         this.table = table;
         this.jobs = jobs;
         this.committer = new Committer(table, planner, jobs.checkpointer());
         this.merges = new MergeTracker(table, planner, committer);
         this.claims = new Claims(table);
         this.pins = new Pins(table);
-        this.runSets = new RunSets(table.storage());
+        this.findingsCount = findingsCount;
     }
 
     /** Begins a log that nobody else knows of yet. */
@@ -120,9 +119,10 @@ public final class Leader {
     }
 
     Pending<CommitResult> commit(CommitRequest request, @Nullable Findings findings) {
-        if (findings != null) {
-            TableState head = table.head().peek();
-            runSets.note(head.slot(), head.files());
+        if (findings != null && findings.alsoAsked() != null) {
+            findingsCount.noteUsed();
+        } else if (findings != null) {
+            findingsCount.noteLost();
         }
         return committer.begin(request, null, findings);
     }

@@ -1,9 +1,10 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cluster.FindingsCount;
 import dev.ledgerline.core.log.snapshot.Findings;
+import dev.ledgerline.core.log.snapshot.NamedRuns;
 import dev.ledgerline.core.log.snapshot.Resolution;
-import dev.ledgerline.core.log.snapshot.RunSets;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunId;
@@ -11,9 +12,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,17 +31,17 @@ final class EarlyLookup {
 
     private final TableLog table;
     private final Storage storage;
-    private final RunSets sets;
+    private final FindingsCount count;
     private final Predicate<RunId> isAtHand;
     private volatile @Nullable AtHand atHand;
 
-    private record AtHand(long slot, List<RunRef> runs, Findings.AllBut name) {}
+    private record AtHand(long slot, NamedRuns files) {}
 
-    EarlyLookup(TableLog table, Predicate<RunId> isAtHand) {
+    EarlyLookup(TableLog table, Predicate<RunId> isAtHand, FindingsCount count) {
         this.table = table;
         this.storage = table.storage();
         this.isAtHand = isAtHand;
-        this.sets = new RunSets(storage);
+        this.count = count;
     }
 
     /** Asks only the runs that are at hand, so that a coordinator with a cold disk delays no commit. */
@@ -53,30 +52,32 @@ final class EarlyLookup {
             return null;
         }
         try {
-            AtHand asked = runsAtHand(state);
-            Findings findings = new Resolution(storage, change).findIn(asked.runs, asked.name);
-            return findings.bytes() <= MAX_BYTES ? findings : null;
+            Findings findings = new Resolution(storage, change).findIn(runsAtHand(state).files);
+            if (findings.bytes() <= MAX_BYTES) {
+                return findings;
+            }
         } catch (LedgerlineException e) {
             LOG.debug("Leaving the look-ups to the sequencer: {}", e.detail());
-            return null;
         }
+        count.noteLost();
+        return null;
     }
 
     /** A busy table has a long tail to pass over, and many commits for each slot. */
     private AtHand runsAtHand(TableState state) {
         AtHand known = atHand;
         if (known == null || known.slot != state.slot()) {
-            RunSets.Stored stored = sets.note(state.slot(), state.files());
-            // A merge's results are on the disk long before they are known as live runs.
-            Map<Boolean, List<RunRef>> near = stored.runs().stream()
-                    .collect(Collectors.partitioningBy(run ->
-                            isAtHand.test(run.id()) || storage.runs().open(run).isSmallAndKept()));
-            List<RunId> except =
-                    near.getOrDefault(false, List.of()).stream().map(RunRef::id).toList();
-            known = new AtHand(
-                    state.slot(), near.getOrDefault(true, List.of()), new Findings.AllBut(stored.digest(), except));
+            known = new AtHand(state.slot(), atHandAmong(state.files().refs()));
             atHand = known;
         }
         return known;
+    }
+
+    /** A merge's results are on the disk long before they are known as live runs. */
+    private NamedRuns atHandAmong(List<RunRef> runs) {
+        return new NamedRuns(runs.stream()
+                .filter(run -> !run.isInline()
+                        && (isAtHand.test(run.id()) || storage.runs().open(run).isSmallAndKept()))
+                .toList());
     }
 }

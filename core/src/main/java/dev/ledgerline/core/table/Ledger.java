@@ -243,7 +243,7 @@ public final class Ledger implements AutoCloseable {
     private static List<TableStatus> statusOf(Collection<OpenTable> tables) {
         return tables.stream()
                 .filter(table -> table.log().head().peek().exists())
-                .map(table -> table.maintenance().status())
+                .map(OpenTable::status)
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import dev.ledgerline.api.VerifyReport;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.cluster.BackgroundJobs;
 import dev.ledgerline.core.cluster.CurrentLeader;
+import dev.ledgerline.core.cluster.FindingsCount;
 import dev.ledgerline.core.cluster.Leader;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Recovery;
@@ -54,6 +55,7 @@ final class OpenTable {
     private final Recovery recovery;
     private final Router router;
     private final Feed feed;
+    private final FindingsCount findings = new FindingsCount();
     private final EarlyLookup earlyLookup;
     private final EarlyFileSearch earlySearch;
     private final TableMaintenance maintenance;
@@ -85,14 +87,14 @@ final class OpenTable {
         this.recovery = new Recovery(table);
         BackgroundJobs jobs = BackgroundJobs.of(table, planner, maxTailBytes);
         this.packer = jobs.packer();
-        this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
+        this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs, findings));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
         this.router = new Router(table, peers, members, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlySearch = new EarlyFileSearch(table);
-        this.earlyLookup = new EarlyLookup(table, keeper::isLocal);
+        this.earlyLookup = new EarlyLookup(table, keeper::isLocal, findings);
         this.maintenance = new TableMaintenance(
                 root,
                 table,
@@ -137,6 +139,10 @@ final class OpenTable {
 
     TableMaintenance maintenance() {
         return maintenance;
+    }
+
+    TableStatus status() {
+        return maintenance.status(findings);
     }
 
     /** Whether every member keeps a share of its runs. */

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.CurrentLeader;
+import dev.ledgerline.core.cluster.FindingsCount;
 import dev.ledgerline.core.cluster.Leader;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Recovery;
@@ -313,7 +314,7 @@ final class TableMaintenance {
         return !table.head().peek().exists() || keeper.isFilled();
     }
 
-    TableStatus status() {
+    TableStatus status(FindingsCount findings) {
         TableState state = table.head().peek();
         return new TableStatus(
                 table.name(),
@@ -327,7 +328,9 @@ final class TableMaintenance {
                 state.sequencerAddress(),
                 table.head().leads(state),
                 table.leadership().terms(),
-                failedRounds.get());
+                failedRounds.get(),
+                findings.used(),
+                findings.lost());
     }
 
     private boolean ifLeading(String kind, Predicate<Leader> work) {

@@ -8,6 +8,8 @@ package dev.ledgerline.core.table;
  * @param leading whether that is this process
  * @param takeovers by this process
  * @param maintenanceFailures of background work in this process
+ * @param findingsUsed the forwarded commits for which this process went on from their receiver's look-ups
+ * @param findingsLost those whose look-ups it could not finish, send or read
  */
 public record TableStatus(
         String name,
@@ -21,4 +23,6 @@ public record TableStatus(
         String sequencer,
         boolean leading,
         long takeovers,
-        long maintenanceFailures) {}
+        long maintenanceFailures,
+        long findingsUsed,
+        long findingsLost) {}

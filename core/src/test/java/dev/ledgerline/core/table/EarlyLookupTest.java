@@ -7,9 +7,11 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -58,6 +60,32 @@ class EarlyLookupTest {
     }
 
     @Test
+    void findingsOutlastTheSequencersCacheAndStatesThatItHasLeftBehind() {
+        warm();
+        List<String> files = objectsOf(follower.table().log().current().files().refs());
+        List<StoreStep> steps = new ArrayList<>();
+        follower.link = delivery -> {
+            sequencer.append(3);
+            sequencer.resources.resources().cache().clear();
+            List<StoreStep> meanwhile = sequencer.store.recordSteps();
+            byte[] reply = delivery.arrive();
+            steps.addAll(meanwhile);
+            return reply;
+        };
+
+        follower.commit(new Edit(Map.of("file-2b", 77L), Set.of("file-5")));
+
+        assertThat(files).hasSize(2);
+        assertThat(steps).isNotEmpty().noneMatch(step -> files.stream().anyMatch(step.name()::endsWith));
+        assertThat(sequencer.ledger.status().get(0).findingsUsed()).isOne();
+        cluster.assertDurable();
+    }
+
+    private static List<String> objectsOf(List<RunRef> runs) {
+        return runs.stream().flatMap(run -> run.objectNames().stream()).toList();
+    }
+
+    @Test
     void aColdFollowerReadsNoRun() {
         follower.resources.resources().cache().clear();
         List<StoreStep> steps = follower.store.recordSteps();
@@ -76,6 +104,8 @@ class EarlyLookupTest {
 
         follower.commit(Edit.remove("file-5"));
 
+        assertThat(follower.ledger.status().get(0).findingsLost()).isOne();
+        assertThat(sequencer.ledger.status().get(0).findingsUsed()).isZero();
         cluster.assertDurable();
     }
 

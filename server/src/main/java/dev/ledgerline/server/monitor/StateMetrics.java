@@ -143,6 +143,14 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                         tables.each(table -> table.leading() ? 1 : 0)),
                 counter("takeovers", "Times that this coordinator took over.", tables.each(TableStatus::takeovers)),
                 counter(
+                        "findings_used",
+                        "Forwarded commits whose look-ups their receiver had done.",
+                        tables.each(TableStatus::findingsUsed)),
+                counter(
+                        "findings_lost",
+                        "Forwarded commits whose look-ups could not be finished, sent or read here.",
+                        tables.each(TableStatus::findingsLost)),
+                counter(
                         "maintenance_failures",
                         "Failed checkpoints, compactions and cleanups.",
                         tables.each(TableStatus::maintenanceFailures)));

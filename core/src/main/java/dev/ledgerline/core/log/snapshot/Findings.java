@@ -14,18 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param adds their rows, dead ones included, that hold a path that the change adds
  * @param removes the same for the paths that it removes
  * @param askedForRemoves null if they are those that were asked for the adds
- * @param alsoAsked more runs that were searched for both
+ * @param alsoAsked more runs that were searched for both. A forwarded commit names all in this way. Release 0.4.0 sends a
+ *     digest under the tag "s" instead, which is skipped
  */
 public record Findings(
         @Tag("q") List<RunId> asked,
         @Tag("a") List<Rows> adds,
         @Tag("r") List<Rows> removes,
         @Tag("p") @Nullable List<RunId> askedForRemoves,
-        @Tag("s") @Nullable AllBut alsoAsked) {
+        @Tag("i") @Nullable RunIds alsoAsked) {
     private static final int BYTES_PER_RUN = 48;
-
-    /** The runs that have this digest in {@link RunSets}, without some. */
-    public record AllBut(@Tag("d") String digest, @Tag("x") List<RunId> except) {}
 
     public static Findings of(FoundRows adds, FoundRows removes) {
         return new Findings(adds.asked(), adds.rows(), removes.rows(), removes.asked(), null);
@@ -37,10 +35,8 @@ public record Findings(
 
     /** About its size when it is sent. */
     public long bytes() {
-        return (long) BYTES_PER_RUN
-                        * (asked.size()
-                                + (askedForRemoves == null ? 0 : askedForRemoves.size())
-                                + (alsoAsked == null ? 0 : alsoAsked.except.size()))
+        return (long) BYTES_PER_RUN * (asked.size() + (askedForRemoves == null ? 0 : askedForRemoves.size()))
+                + (alsoAsked == null ? 0 : alsoAsked.toBytes().length)
                 + Stream.concat(adds.stream(), removes.stream())
                         .mapToLong(some -> BYTES_PER_RUN + some.rows().serializedSizeInBytes())
                         .sum();

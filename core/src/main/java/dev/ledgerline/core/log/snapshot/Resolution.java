@@ -63,29 +63,15 @@ public final class Resolution {
     }
 
     /** Does the look-ups in {@code runs}, for {@link #assume} elsewhere. */
-    public Findings findIn(List<RunRef> runs) {
-        onBoth(paths -> paths.search(runs));
-        return new Findings(runs.stream().map(RunRef::id).toList(), adds.rowsFound(), removes.rowsFound(), null, null);
-    }
-
-    /** The same for {@code runs} that have a short {@code name}. */
-    public Findings findIn(List<RunRef> runs, Findings.AllBut name) {
-        onBoth(paths -> paths.search(runs));
-        return new Findings(List.of(), adds.rowsFound(), removes.rowsFound(), null, name);
+    public Findings findIn(NamedRuns runs) {
+        onBoth(paths -> paths.search(runs.refs()));
+        return new Findings(List.of(), adds.rowsFound(), removes.rowsFound(), null, runs.ids());
     }
 
     /** Spares the look-ups that have been done for the same change. */
     public void assume(Findings findings) {
-        Predicate<RunId> also = run -> false;
-        Findings.AllBut named = findings.alsoAsked();
-        if (named != null) {
-            Set<RunId> all = RunSets.find(storage, named.digest());
-            if (all == null) {
-                return;
-            }
-            Set<RunId> except = Set.copyOf(named.except());
-            also = run -> all.contains(run) && !except.contains(run);
-        }
+        RunIds named = findings.alsoAsked();
+        Predicate<RunId> also = named == null ? run -> false : named::contains;
         adds.assume(also.or(Set.copyOf(findings.asked())::contains), findings.adds());
         removes.assume(also.or(Set.copyOf(findings.ofRemoves().asked())::contains), findings.removes());
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
@@ -75,8 +76,8 @@ class PathSetTest {
                         0);
                 Resolution resolution = new Resolution(storage, change);
                 Resolution elsewhere = new Resolution(storage, change);
-                elsewhere.findIn(some(snapshot.refs(), random));
-                resolution.assume(elsewhere.findIn(some(snapshot.refs(), random)));
+                elsewhere.findIn(new NamedRuns(some(snapshot.refs(), random)));
+                resolution.assume(sent(elsewhere.findIn(new NamedRuns(some(snapshot.refs(), random)))));
                 open.put(resolution, change);
             }
             for (Resolution resolution : some(List.copyOf(open.keySet()), random)) {
@@ -99,24 +100,61 @@ class PathSetTest {
                 .containsExactly(0);
     }
 
-    @ParameterizedTest(name = "digest known: {0}")
-    @ValueSource(booleans = {true, false})
-    void runsThatADigestNamesAreNotAskedAgainButForItsExceptions(boolean isKnown) {
+    @Test
+    void onlyTheRunsThatFindingsNameAreNotAskedAgain() {
         add(paths(0, 50));
         add(paths(50, 100));
-        RunRef unasked = snapshot.refs().get(0);
-        List<RunRef> asked = snapshot.refs().subList(1, snapshot.runs().size());
         Change change = new Change(List.of(write(paths(0, 120))), List.of(), true, 0);
-        String digest = new RunSets(storage).note(1, snapshot).digest();
         Findings findings = new Resolution(storage, change)
-                .findIn(asked, new Findings.AllBut(isKnown ? digest : "unknown", List.of(unasked.id())));
+                .findIn(new NamedRuns(snapshot.refs().subList(1, snapshot.runs().size())));
+        Resolution resolution = new Resolution(storage, change);
+        resources.resources().cache().clear();
+
+        resolution.assume(sent(findings));
+
+        assertThat(resolution.probesLeft(snapshot)).isEqualTo(120);
+        assertKills(resolution, change);
+    }
+
+    @Test
+    void commitsThatNameTheSameRunsShareOneSetOfThem() {
+        add(paths(0, 50));
+        Findings findings = new Resolution(storage, Change.EMPTY).findIn(new NamedRuns(snapshot.refs()));
+        RunId run = snapshot.refs().get(0).id();
+
+        RunIds first = sent(findings).alsoAsked();
+
+        assertThat(sent(findings).alsoAsked()).isSameAs(first);
+        assertThat(List.of(
+                        run,
+                        new RunId(run.bornSlot() + 1, run.high(), run.low()),
+                        new RunId(run.bornSlot(), run.high() + 1, run.low()),
+                        new RunId(run.bornSlot(), run.high(), run.low() + (1L << 32) + 1)))
+                .filteredOn(first::contains)
+                .containsExactly(run);
+    }
+
+    /** The findings of a forwarded commit in release 0.4.0. */
+    record ByDigest(List<RunId> q, List<Rows> a, List<Rows> r, Map<String, Object> s) {}
+
+    @Test
+    void findingsThatPassBetweenReleasesNameNoRunAndMisleadNobody() {
+        add(paths(0, 100));
+        Change change = new Change(List.of(write(paths(50, 120))), List.of(write(paths(0, 9))), true, 0);
+        Findings findings = new Resolution(storage, change).findIn(new NamedRuns(snapshot.refs()));
+        ByDigest atOld = Envelope.MESSAGE.open("new", Envelope.MESSAGE.seal(findings), ByDigest.class);
+        assertThat(atOld).isEqualTo(new ByDigest(List.of(), findings.adds(), findings.removes(), null));
+        byte[] fromOld = Envelope.MESSAGE.seal(
+                new ByDigest(List.of(), findings.adds(), List.of(), Map.of("d", "digest", "x", List.of())));
         Resolution resolution = new Resolution(storage, change);
 
-        resolution.assume(findings);
+        resolution.assume(Envelope.MESSAGE.open("old", fromOld, Findings.class));
 
-        assertThat(resolution.probesLeft(snapshot))
-                .isEqualTo(120L * (isKnown ? 1 : snapshot.runs().size()));
         assertKills(resolution, change);
+    }
+
+    private static Findings sent(Findings findings) {
+        return Envelope.MESSAGE.open("findings", Envelope.MESSAGE.seal(findings), Findings.class);
     }
 
     @Test
