@@ -23,3 +23,21 @@ Between releases, each side skips the other's name. The rows that come with it a
 
 `FindingsReplayTest` holds commits up across folds, compactions, takeovers, fences that leave slots out, repairs and rebuilds, and compares them with a model and a replay by paths.
 All ten of its cases fail if a fifth of the unasked runs are taken for asked.
+
+## What they cover
+
+In 0.4.0 only the sequencer searched the removal records, vacuum's claims and the receipts. The removal records alone took 0.5 ms of its processor for each commit, and 6 to 8 ms on a successor.
+The receiver now searches all three, in the runs that it has fetched, and every member fetches them. So an heir has been doing a sequencer's searches all along.
+
+- Only the adds are searched for among the records, so those runs have a set of their own.
+- Findings about receipts say "none of these keys is in these runs", and spell the keys out. A sequencer that derives another key searches for it itself. A hit is never passed on: repeats are rare, and the sequencer reads their receipts.
+- One batch of all keys in all runs of receipts was the first try. It doubles the probes, and each false hit of a filter is a request to the store, so lasting keys have a batch of their own.
+- Damaged records can last, so they cost only their own part of the findings.
+
+The sequencer still asks the unfolded commits, which are in memory and change with every slot. It also looks for the files of paths that vacuum has deleted or forgotten.
+
+The price: a waiting commit is charged half its message's size, although the sets are shared. With thousands of runs, fewer commits wait without a thread.
+
+## What it gave
+
+Neither step has been timed yet. `EarlyLookupTest` counts reads instead: with its cache emptied, the sequencer reads none of the runs that the receiver has asked, and an heir takes over and commits without fetching a run.

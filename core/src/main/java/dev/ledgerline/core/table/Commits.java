@@ -254,7 +254,7 @@ final class Commits {
         }
         Supplier<CommitRequest> searched = earlySearch.begin(commit);
         IndexAhead.ahead(storage, planner, state, change.adds());
-        Findings findings = earlyLookup.ofCommit(change);
+        Findings findings = earlyLookup.ofCommit(commit);
         return route(commit, new Request.Commit(searched.get(), findings));
     }
 

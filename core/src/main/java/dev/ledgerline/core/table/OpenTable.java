@@ -94,7 +94,7 @@ final class OpenTable {
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlySearch = new EarlyFileSearch(table);
-        this.earlyLookup = new EarlyLookup(table, keeper::isLocal, findings);
+        this.earlyLookup = new EarlyLookup(table, keeper, findings);
         this.maintenance = new TableMaintenance(
                 root,
                 table,

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** Runs that many commits search, with the one name for them that all their findings carry. Immutable. */
 public final class NamedRuns {
+    public static final NamedRuns NONE = new NamedRuns(List.of());
+
     private final List<RunRef> refs;
     private final RunIds ids;
 

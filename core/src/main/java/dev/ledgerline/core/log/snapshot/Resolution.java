@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the rows that a change ends: those that it removes, and those that its adds replace. Not thread-safe. */
@@ -62,18 +63,30 @@ public final class Resolution {
         onBoth(paths -> paths.liveRowsIn(snapshot));
     }
 
-    /** Does the look-ups in {@code runs}, for {@link #assume} elsewhere. */
-    public Findings findIn(NamedRuns runs) {
-        onBoth(paths -> paths.search(runs.refs()));
-        return new Findings(List.of(), adds.rowsFound(), removes.rowsFound(), null, runs.ids());
+    /**
+     * Does the look-ups in those runs, for {@link #assume} elsewhere.
+     *
+     * @param records runs in which only the adds matter
+     */
+    public Findings findIn(NamedRuns files, NamedRuns records) {
+        onBoth(paths -> paths.search(files.refs()));
+        adds.search(records.refs());
+        return new Findings(List.of(), adds.rowsFound(), removes.rowsFound(), null, files.ids(), records.ids(), null);
     }
 
     /** Spares the look-ups that have been done for the same change. */
     public void assume(Findings findings) {
-        RunIds named = findings.alsoAsked();
-        Predicate<RunId> also = named == null ? run -> false : named::contains;
-        adds.assume(also.or(Set.copyOf(findings.asked())::contains), findings.adds());
-        removes.assume(also.or(Set.copyOf(findings.ofRemoves().asked())::contains), findings.removes());
+        adds.assume(
+                among(findings.alsoAsked())
+                        .or(among(findings.askedForAdds()))
+                        .or(Set.copyOf(findings.asked())::contains),
+                findings.adds());
+        removes.assume(
+                among(findings.alsoAsked()).or(Set.copyOf(findings.ofRemoves().asked())::contains), findings.removes());
+    }
+
+    private static Predicate<RunId> among(@Nullable RunIds runs) {
+        return runs == null ? run -> false : runs::contains;
     }
 
     /** Two passes over many paths run at once if there is memory for both. */

@@ -5,6 +5,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.index.Indexer;
 import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.interval.FacetStreams;
+import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.snapshot.DeadRows;
 import dev.ledgerline.core.log.snapshot.Storage;
@@ -173,9 +174,14 @@ public final class RunKeeper {
                 : List.of();
     }
 
-    /** Whether a live run's filters, and this member's share of its paths, have been fetched. For any thread. */
+    /** Whether a run's filters, and any share of its paths that this member keeps, have been fetched. For any thread. */
     public boolean isLocal(RunId run) {
         return small.hasEntries(run) || large.hasEntries(run);
+    }
+
+    /** Whether a run of records can be searched without waiting for the store. A directory's are not fetched. For any thread. */
+    public boolean hasRecords(RunId run) {
+        return isCached ? isLocal(run) : isFilled();
     }
 
     /** The rows, dead or alive, of the runs whose paths or indexes have yet to be fetched, or found no room. */
@@ -197,7 +203,7 @@ public final class RunKeeper {
                 .collect(Collectors.groupingBy(Wanted::column, Collectors.counting()));
     }
 
-    /** Of the live runs and the next output of a compaction, smallest first, and what a sequencer would ask about keys. */
+    /** Of the live runs and the next output of a compaction, smallest first, and the records that commits search. */
     private List<Wanted> runsOfSize(Compactor.Size size, Holdings holdings, TableState state) {
         RunRef next = upcoming.next(size, state, holdings::hasTried);
         List<RunRef> runs = Stream.concat(
@@ -211,8 +217,9 @@ public final class RunKeeper {
                 .filter(each -> !each.columns().isEmpty() || wantsEntries(state))
                 .forEach(wanted::add);
         if (isCached) {
-            state.layout().keys().stream()
-                    .map(DatedRun::ref)
+            Stream.concat(
+                            state.layout().keys().stream().map(DatedRun::ref),
+                            state.layout().claims().stream().map(Claim::ref))
                     .filter(run -> !run.isInline() && Compactor.Size.of(run.rows()) == size)
                     .forEach(run -> wanted.add(new Wanted(run, Need.FILTERS, List.of())));
             storedIndexes(runs, Need.INDEX).forEach(wanted::add);
@@ -302,7 +309,7 @@ public final class RunKeeper {
                 case HEAD -> indexes.open(run, wanted.column()) != null;
                 case ENTRIES -> fetchEntries(run, wanted.columns(), copies, holdings, oneCore);
                 case KEYS -> throw new IllegalArgumentException("Keys are fetched by object.");
-                case FILTERS -> storage.runs().fetchFilters(run.ref());
+                case FILTERS -> fetchFilters(run.ref(), holdings);
                 case INDEX -> indexes.keepLocally(run, wanted.column(), copies);
             };
         } catch (CorruptException e) {
@@ -310,6 +317,12 @@ public final class RunKeeper {
             LOG.debug("Not fetching ahead: {}", e.detail());
             return false;
         }
+    }
+
+    private boolean fetchFilters(RunRef run, Holdings holdings) {
+        boolean fits = storage.runs().fetchFilters(run);
+        holdings.noteEntries(run.id(), fits);
+        return fits;
     }
 
     private boolean fetchEntries(Run run, List<FacetStreams> indexed, int copies, Holdings holdings, Lock oneCore) {

@@ -96,6 +96,7 @@ public final class Committer {
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
             attempt.resolution.assume(findings);
+            attempt.outcome.assume(findings.absentKeys());
         }
         if ((readCheck == null && request.options().readVersion() != null) || attempt.isLarge()) {
             // It keeps its thread, since it holds memory that others wait for in theirs.

@@ -6,7 +6,10 @@ import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Receipts;
+import dev.ledgerline.core.log.snapshot.AbsentKeys;
+import dev.ledgerline.core.log.snapshot.NamedRuns;
 import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.run.PathSearch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.lookup.KeyBatch;
@@ -16,7 +19,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks for one idempotency key, asking each stored run of keys only once. Not thread-safe. */
@@ -25,10 +31,12 @@ public final class KeySearch {
 
     private final Storage storage;
     private final String key;
+    private final List<String> lastingKeys;
     private final KeyBatch batch;
     private final @Nullable KeyBatch lasting;
     private final long firstSlot;
     private final Set<RunId> asked = new HashSet<>();
+    private List<AbsentKeys> absent = List.of();
     private @Nullable Receipt saved;
     private @Nullable Receipt lasted;
     private boolean mayBeLost;
@@ -45,12 +53,13 @@ public final class KeySearch {
         this.firstSlot = firstSlot;
         this.storage = storage;
         this.key = key;
-        this.batch = batchOf(key);
-        this.lasting = lastingKey == null ? null : batchOf(lastingKey, LastingKeys.LOST);
+        this.lastingKeys = lastingKey == null ? List.of() : List.of(lastingKey, LastingKeys.LOST);
+        this.batch = batchOf(List.of(key));
+        this.lasting = lastingKey == null ? null : batchOf(lastingKeys);
     }
 
-    private static KeyBatch batchOf(String... keys) {
-        KeyBatch batch = new KeyBatch(keys.length);
+    private static KeyBatch batchOf(List<String> keys) {
+        KeyBatch batch = new KeyBatch(keys.size());
         for (String key : keys) {
             batch.add(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
         }
@@ -81,6 +90,43 @@ public final class KeySearch {
                 + HexFormat.of().toHexDigits(platform.randomLong());
     }
 
+    /** Does all {@code searches} at once, for {@link #assume} elsewhere. It tells only of the runs in which none finds anything. */
+    static List<AbsentKeys> absentFrom(KeyRuns runs, List<KeySearch> searches, Storage storage) {
+        return Stream.concat(
+                        absentFrom(runs.expiring(), searches.stream().map(search -> search.key), storage),
+                        absentFrom(
+                                runs.lasting(),
+                                searches.stream().flatMap(search -> search.lastingKeys.stream()),
+                                storage))
+                .toList();
+    }
+
+    private static Stream<AbsentKeys> absentFrom(NamedRuns runs, Stream<String> sought, Storage storage) {
+        List<String> keys = sought.distinct().sorted().toList();
+        AtomicBoolean isFound = new AtomicBoolean();
+        PathSearch.run(storage.runs(), runs.refs(), batchOf(keys), (run, row) -> isFound.set(true));
+        return isFound.get() || keys.isEmpty() || runs.refs().isEmpty()
+                ? Stream.empty()
+                : Stream.of(new AbsentKeys(keys, runs.ids()));
+    }
+
+    /** Spares the runs that another process has asked for the same keys. */
+    void assume(List<AbsentKeys> found) {
+        absent = found;
+    }
+
+    private boolean isAnswered(DatedRun keys) {
+        for (AbsentKeys some : absent) {
+            if (some.runs().contains(keys.id())
+                    && (LastingKeys.include(keys)
+                            ? some.keys().containsAll(lastingKeys)
+                            : some.keys().contains(key))) {
+                return true;
+            }
+        }
+        return asked.contains(keys.id());
+    }
+
     /** Whether the search has shown that the store has lost lasting keys, of which this may be one. */
     boolean mayBeLost() {
         return mayBeLost;
@@ -109,7 +155,7 @@ public final class KeySearch {
         for (DatedRun keys : layout.keys()) {
             boolean isTooOld = LastingKeys.include(keys) && keys.newestSlot() < firstSlot;
             KeyBatch sought = LastingKeys.include(keys) ? lasting : batch;
-            if (sought != null && !isTooOld && !asked.contains(keys.id())) {
+            if (sought != null && !isTooOld && !isAnswered(keys)) {
                 Run run = storage.runs().open(keys.ref());
                 run.find(sought, (index, row) -> {
                     Receipt found = KeyRows.read(keys, run, row);

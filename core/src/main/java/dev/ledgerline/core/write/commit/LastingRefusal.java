@@ -150,12 +150,15 @@ final class LastingRefusal {
     /** Null unless the request has been refused by {@code state}. */
     @Nullable
     Receipt findIn(TableState state) {
-        return Stream.of(ofCopy, ofText, search, ofFormatThree)
-                .filter(Objects::nonNull)
-                .map(one -> Objects.requireNonNull(one).findIn(state.layout()))
+        return searches()
+                .map(one -> one.findIn(state.layout()))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    Stream<KeySearch> searches() {
+        return Stream.of(ofCopy, ofText, search, ofFormatThree).flatMap(Stream::ofNullable);
     }
 
     /** The entries of {@code decision}, or the one that records its refusal. */

@@ -8,12 +8,14 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.Sent;
+import dev.ledgerline.core.log.snapshot.AbsentKeys;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.TableLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,22 @@ public final class WriteOutcome {
     /** Whether a refusal says that the key's commit had other actions, which may only have been read by other columns. */
     public static boolean isKeyUsed(LedgerlineException refusal) {
         return refusal.detail().startsWith(KEY_USED);
+    }
+
+    /** Searches {@code runs} for every receipt that could decide the request, for another process. */
+    public static List<AbsentKeys> keysAbsentFrom(KeyRuns runs, TableLog table, CommitRequest request) {
+        return KeySearch.absentFrom(
+                runs, new WriteOutcome(table, request).searches().toList(), table.storage());
+    }
+
+    void assume(@Nullable List<AbsentKeys> absent) {
+        if (absent != null) {
+            searches().forEach(search -> search.assume(absent));
+        }
+    }
+
+    private Stream<KeySearch> searches() {
+        return Stream.concat(Stream.of(key), refusal.searches());
     }
 
     /** Whether the answer needs no look at the actions. */

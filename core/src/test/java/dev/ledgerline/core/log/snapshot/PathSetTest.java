@@ -76,8 +76,8 @@ class PathSetTest {
                         0);
                 Resolution resolution = new Resolution(storage, change);
                 Resolution elsewhere = new Resolution(storage, change);
-                elsewhere.findIn(new NamedRuns(some(snapshot.refs(), random)));
-                resolution.assume(sent(elsewhere.findIn(new NamedRuns(some(snapshot.refs(), random)))));
+                elsewhere.findIn(new NamedRuns(some(snapshot.refs(), random)), NamedRuns.NONE);
+                resolution.assume(sent(elsewhere.findIn(new NamedRuns(some(snapshot.refs(), random)), NamedRuns.NONE)));
                 open.put(resolution, change);
             }
             for (Resolution resolution : some(List.copyOf(open.keySet()), random)) {
@@ -106,7 +106,7 @@ class PathSetTest {
         add(paths(50, 100));
         Change change = new Change(List.of(write(paths(0, 120))), List.of(), true, 0);
         Findings findings = new Resolution(storage, change)
-                .findIn(new NamedRuns(snapshot.refs().subList(1, snapshot.runs().size())));
+                .findIn(new NamedRuns(snapshot.refs().subList(1, snapshot.runs().size())), NamedRuns.NONE);
         Resolution resolution = new Resolution(storage, change);
         resources.resources().cache().clear();
 
@@ -119,7 +119,8 @@ class PathSetTest {
     @Test
     void commitsThatNameTheSameRunsShareOneSetOfThem() {
         add(paths(0, 50));
-        Findings findings = new Resolution(storage, Change.EMPTY).findIn(new NamedRuns(snapshot.refs()));
+        Findings findings =
+                new Resolution(storage, Change.EMPTY).findIn(new NamedRuns(snapshot.refs()), NamedRuns.NONE);
         RunId run = snapshot.refs().get(0).id();
 
         RunIds first = sent(findings).alsoAsked();
@@ -141,7 +142,7 @@ class PathSetTest {
     void findingsThatPassBetweenReleasesNameNoRunAndMisleadNobody() {
         add(paths(0, 100));
         Change change = new Change(List.of(write(paths(50, 120))), List.of(write(paths(0, 9))), true, 0);
-        Findings findings = new Resolution(storage, change).findIn(new NamedRuns(snapshot.refs()));
+        Findings findings = new Resolution(storage, change).findIn(new NamedRuns(snapshot.refs()), NamedRuns.NONE);
         ByDigest atOld = Envelope.MESSAGE.open("new", Envelope.MESSAGE.seal(findings), ByDigest.class);
         assertThat(atOld).isEqualTo(new ByDigest(List.of(), findings.adds(), findings.removes(), null));
         byte[] fromOld = Envelope.MESSAGE.seal(
