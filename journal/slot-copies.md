@@ -17,7 +17,7 @@ That needs no argument of its own: it is a second landing of the sequencer's wri
 | Where? | Among the milestones, under names that sort with theirs. One listing gives both | A folder of its own: one more LIST for each audit, probe and takeover |
 | Which slots are put back? | Those that no other copy states as confirmed, and the one that a running process builds on. A milestone never makes a copy needless | All whose copies are left: the outcome of a restore by hand would depend on when pruning last ran. Or only those without a milestone: a quiet table's last slot could not be repaired |
 | What else must exist? | The commit's runs, and some of its files if the table surely needs them | Always the files: a table of entries alone would stop after a mere crash |
-| A full store, or no right to write? | The copy stands in for the slot in that process, which stores it before any fence | `busy`: a store that filled between the two PUTs could not be read |
+| A full store, or no right to write? | The copy stands in for the slot in that process, which stores it before any fence or slot | `busy`: a store that filled between the two PUTs could not be read |
 | A directory? | The slot, then its copy. A lone copy then always means a loss | Side by side would save a sync. But followers there trust the sequencer's word without a listing, so one that read a stand-in could get ahead of another |
 | Milestones? | At a takeover, at its end, and once the log has been quiet for 250 ms | None: a command that can ask nobody would end the term to read the last slot |
 | Pruning? | With that milestone, and else from 32 objects on. Without background work, from 500 | Twice a second: two LISTs, or $26 a month for each busy table |
@@ -35,6 +35,14 @@ It also shows two gaps of milestones.
 
 - If a slot is lost while the next, which was in flight with it, is the milestone's, the log seemed to end before it. The slot behind the end is now required, in both kinds of store.
 - If a slot is lost and fenced between its confirmation and its milestone, by an heir that cannot reach the sequencer, it is still acknowledged. Copies close that, so it remains only in old stores.
+
+## What a review found
+
+Both have tests in `SlotCopiesTest`.
+
+- The repair asked for files that the commit had not needed: a placeholder's, any in a table of stand-ins, and a restore's. On S3 a crash between the two PUTs then stopped a sound table. It now takes the commit's own sample.
+  The log does not record whether a commit's files were looked for. So this can still happen to an entry without a file whose writer vouched for it, or whose table got its first files or `requireFiles` while it was under way.
+- A sequencer that had met a lost slot in a full store went on behind the stand-in, and pruned the copy.
 
 ## The twin PUT
 

@@ -247,6 +247,7 @@ public final class Log {
     /** Stores a slot, sealed into {@code bytes}, of a term that this process began. Repeating a call that failed is safe. */
     public void put(long ordinal, Slot slot, byte[] bytes) {
         SlotName name = new SlotName(ordinal, slot.term(), slot.number());
+        IoClass.LOG.run(store::putBack);
         IoClass.LOG.run(() -> store.put(name.objectName(), ByteBuffer.wrap(bytes)));
         // One slow read does not make a store silent that takes writes.
         silence.end();
@@ -265,7 +266,7 @@ public final class Log {
         }
     }
 
-    /** Has this process read the copy in the place of its slot, and store that before it writes a fence. */
+    /** Has this process read the copy in the place of its slot, and store that before it writes a fence or another slot. */
     public void standIn(SlotCopy copy, byte[] bytes) {
         store.add(copy.slotName().objectName(), bytes);
     }

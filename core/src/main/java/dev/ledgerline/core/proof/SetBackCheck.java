@@ -26,7 +26,7 @@ public record SetBackCheck(Storage storage, Store dataFiles, VacuumWitnesses wit
             throw new CorruptException(
                     VacuumWitnesses.FOLDER, "the bucket was set back, and vacuum may have deleted the table's files");
         }
-        List<String> paths = ownPaths(storage, loaded, MOST_FILES);
+        List<String> paths = ownPaths(loaded);
         storage.resources().cores().forEachBlocking(paths.size(), i -> {
             if (dataFiles.size(paths.get(i)) < 0) {
                 throw new CorruptException(paths.get(i), "vacuum deleted it before the bucket was set back");
@@ -34,15 +34,10 @@ public record SetBackCheck(Storage storage, Store dataFiles, VacuumWitnesses wit
         });
     }
 
-    /** Those of some live files that lie in the table's folder. */
-    static List<String> ownPaths(Storage storage, TableState state, int most) {
+    private List<String> ownPaths(TableState state) {
         List<String> paths = new ArrayList<>();
         state.files().runs().forEach(run -> {
-            if (paths.size() == most) {
-                return;
-            }
-            for (KeyMerge live = new KeyMerge(List.of(storage.open(run)), 1 << 16);
-                    paths.size() < most && live.advance(); ) {
+            for (KeyMerge live = new KeyMerge(List.of(storage.open(run)), 1 << 16); live.advance(); ) {
                 EntryCursor entry = live.cursor();
                 if ((entry.flags() & RowBatch.EXTERNAL) == 0) {
                     paths.add(entry.path());

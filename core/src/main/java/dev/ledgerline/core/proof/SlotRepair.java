@@ -1,5 +1,6 @@
 package dev.ledgerline.core.proof;
 
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.envelope.Envelope;
@@ -8,6 +9,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.replay.History;
+import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.EntryCursor;
@@ -19,6 +21,7 @@ import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,34 +78,53 @@ record SlotRepair(Storage storage, Log log, History history) {
                 .reopen(run)
                 .entries()
                 .advance());
-        List<String> added = new ArrayList<>();
+        if (commit.kind() == CommitKind.RESTORE) {
+            // It brings no new file.
+            return;
+        }
+        Store folder = log.binding().tableFolder();
+        List<LiveSample.File> absent = someAddsOf(commit).stream()
+                .filter(file -> lacks(folder, file.path()))
+                .toList();
+        if (!absent.isEmpty()) {
+            absent.stream().filter(neededIn(folder)).findFirst().ifPresent(file -> {
+                throw CorruptException.missing(file.path());
+            });
+        }
+    }
+
+    private List<LiveSample.File> someAddsOf(Entry.Commit commit) {
+        List<LiveSample.File> added = new ArrayList<>();
         for (RunRef run : commit.change().adds()) {
             if (added.size() < SAMPLED) {
                 EntryCursor entry = storage.runs().open(run).entries();
                 for (int i = 0; i < SAMPLED && entry.advance(); i++) {
                     if ((entry.flags() & RowBatch.EXTERNAL) == 0) {
-                        added.add(entry.path());
+                        added.add(new LiveSample.File(entry.path(), entry.size(), false));
                     }
                 }
             }
         }
-        Store folder = log.binding().tableFolder();
-        String absent =
-                added.stream().filter(path -> lacks(folder, path)).findFirst().orElse(null);
-        if (absent != null && hasFiles(folder)) {
-            throw CorruptException.missing(absent);
-        }
+        return added;
     }
 
-    /** Whether the table's commits surely need their files. One of entries alone must not stop for their absence. */
-    private boolean hasFiles(Store folder) {
+    /**
+     * Which files a commit to this table surely had. In a bucket a mere crash leaves a copy alone, so there this must ask
+     * for no more than the commit's own look did.
+     */
+    private Predicate<LiveSample.File> neededIn(Store folder) {
         TableState end = history.newest(List.of(), Set.of());
         String stated = end.exists() ? end.definition().properties().get(TableProperties.REQUIRE_FILES) : "false";
         if (stated != null) {
-            return stated.equals("true");
+            return file -> stated.equals("true");
         }
-        List<String> live = SetBackCheck.ownPaths(storage, end, SAMPLED);
-        return !live.isEmpty() && live.stream().noneMatch(path -> lacks(folder, path));
+        boolean isRemote = folder.isRemote();
+        List<LiveSample.File> live = LiveSample.of(storage, end.files(), LiveSample.USUAL_FILES).stream()
+                .filter(file -> !file.isImported())
+                .toList();
+        boolean hasFiles = !live.isEmpty()
+                && live.stream().allMatch(file -> isRemote ? file.isIn(() -> folder) : !lacks(folder, file.path()));
+        return file -> hasFiles && !(isRemote && LiveSample.isPlaceholder(file.size()));
     }
 
     /** False if the store takes no such name, or does not let this process see data files. */

@@ -291,6 +291,64 @@ class SlotCopiesTest {
         assertThat(cluster.start("a").version()).isEqualTo(2);
     }
 
+    @ParameterizedTest(name = "live files of {0} bytes, and an entry of {1} without one")
+    @CsvSource({"100,1", "1,100"})
+    void aCopyThatLandedAloneNeedsNoFileThatItsCommitDidNot(int liveBytes, int size) {
+        Node first = cluster.startRemote("a");
+        objects.create(cluster.dataFile("live"), ByteBuffer.allocate(liveBytes));
+        first.send(Edit.add("live", 100), CommitOptions.NONE);
+        landOnlyTheCopy(first, () -> first.send(Edit.add("alone", size), KEYED));
+
+        assertThat(cluster.startRemote("a").send(Edit.add("alone", size), KEYED))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void norDoesThatOfARestore() {
+        Node first = cluster.startRemote("a");
+        first.send(Edit.add("alone", 100), CommitOptions.NONE);
+        objects.create(cluster.dataFile("live"), ByteBuffer.allocate(100));
+        first.send(Edit.add("live", 100), CommitOptions.NONE);
+        first.send(Edit.remove("alone"), CommitOptions.NONE);
+        landOnlyTheCopy(first, () -> first.table().restore(2, KEYED));
+
+        assertThat(cluster.startRemote("a").version()).isEqualTo(4);
+    }
+
+    @Test
+    void oneThatItsCommitNeededKeepsItOutOfABucketToo() {
+        Node first = cluster.startRemote("a");
+        for (String path : List.of("live", "last")) {
+            objects.create(cluster.dataFile(path), ByteBuffer.allocate(100));
+            first.send(Edit.add(path, 100), CommitOptions.NONE);
+        }
+        first.store.crash();
+        loseLastSlot();
+        objects.delete(List.of(cluster.dataFile("last")));
+
+        assertRefused(ErrorCode.CORRUPT, cluster.startRemote("a")::version);
+    }
+
+    @Test
+    void aSequencerStoresAStandInBeforeItsNextSlot() {
+        Node node = cluster.startRemote("a");
+        node.append(3);
+        String lost = loseLastSlot();
+        node.store.onEveryStep(step -> {
+            if (step.kind() == Kind.CREATE) {
+                throw new StoreException("No space left on device");
+            }
+        });
+        node.assertCurrent();
+        node.store.heal();
+
+        node.append(2);
+        node.ledger.tidy();
+
+        cluster.assertDurable();
+        assertThat(objects.names()).contains(lost);
+    }
+
     @Test
     void aFullStoreIsReadFromTheCopyAndGetsTheSlotBeforeAFence() {
         Node first = cluster.startRemote("a");
@@ -446,6 +504,14 @@ class SlotCopiesTest {
 
     private Node start(String address, boolean remote) {
         return remote ? cluster.startRemote(address) : cluster.start(address);
+    }
+
+    /** Leaves the store as a sequencer does that dies while its slot is on the way. */
+    private void landOnlyTheCopy(Node sequencer, Runnable write) {
+        sequencer.store.failAlways(Kind.CREATED.of(TableFixture.SLOT_COPY));
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, write::run);
+        sequencer.store.crash();
+        loseLastSlot();
     }
 
     private String lastSlot() {

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.write.commit;
 
 import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;

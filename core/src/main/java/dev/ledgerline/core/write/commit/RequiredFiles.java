@@ -1,16 +1,17 @@
 package dev.ledgerline.core.write.commit;
 
+import static dev.ledgerline.core.log.snapshot.LiveSample.isPlaceholder;
+
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
-import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.StoreException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RequiredFiles {
     private static final Logger LOG = LoggerFactory.getLogger(RequiredFiles.class);
-    private static final int SAMPLED_FILES = 15;
-
-    /** Two marks and the footer's length. */
-    private static final int LEAST_PARQUET_BYTES = 12;
 
     private final TableLog table;
     private final Storage storage;
@@ -105,10 +101,6 @@ final class RequiredFiles {
         return size -> areAll || !isPlaceholder(size);
     }
 
-    private static boolean isPlaceholder(long size) {
-        return size < LEAST_PARQUET_BYTES;
-    }
-
     /** For a change whose paths are not known here, such as a restore. */
     void forgetSample() {
         exemptPaths.set(0);
@@ -133,7 +125,7 @@ final class RequiredFiles {
     }
 
     private @Nullable String lookAfterSampling(Change change, TableState state) {
-        List<LiveSample.File> sample = LiveSample.of(storage, state.files(), SAMPLED_FILES);
+        List<LiveSample.File> sample = LiveSample.of(storage, state.files(), LiveSample.USUAL_FILES);
         Set<LiveSample.File> stored = ConcurrentHashMap.newKeySet();
         storage.fetchSideBySide(sample.size(), i -> {
             if (isStored(sample.get(i), state.definition().root())) {
@@ -166,25 +158,9 @@ final class RequiredFiles {
 
     private boolean isStored(LiveSample.File file, @Nullable String root) {
         if (!file.isImported() || root == null) {
-            return isIn(table::dataFiles, file);
+            return file.isIn(table::dataFiles);
         }
-        return isIn(() -> table.dataFiles().under(SpareRoot.folderFor(root)), file)
-                || isIn(() -> Stores.open(root), file);
-    }
-
-    /**
-     * False too for a stand-in, which is too small for Parquet and not what its entry states, and if the store takes no such
-     * name, or does not let coordinators see data files.
-     */
-    private static boolean isIn(Supplier<Store> folder, LiveSample.File file) {
-        try {
-            long bytes = folder.get().size(file.path());
-            return bytes > 0 && (bytes == file.size() || !isPlaceholder(bytes));
-        } catch (LedgerlineException e) {
-            if (e.code().status() < 500 || (e instanceof StoreException failure && failure.isDenied())) {
-                return false;
-            }
-            throw e;
-        }
+        return file.isIn(() -> table.dataFiles().under(SpareRoot.folderFor(root)))
+                || file.isIn(() -> Stores.open(root));
     }
 }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.Position;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.PathSet;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
