@@ -38,11 +38,8 @@ It also shows two gaps of milestones.
 
 ## What a review found
 
-Both have tests in `SlotCopiesTest`.
-
-- The repair asked for files that the commit had not needed: a placeholder's, any in a table of stand-ins, and a restore's. On S3 a crash between the two PUTs then stopped a sound table. It now takes the commit's own sample.
-  The log does not record whether a commit's files were looked for. So this can still happen to an entry without a file whose writer vouched for it, or whose table got its first files or `requireFiles` while it was under way.
-- A sequencer that had met a lost slot in a full store went on behind the stand-in, and pruned the copy.
+- The repair [asked for files that the commit had not needed](bugs/lone-copy-stopped-a-sound-table.md).
+- A sequencer that had met a lost slot in a full store went on behind the stand-in, and pruned the copy. It now stores its stand-ins before each slot.
 
 ## The twin PUT
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreException;
@@ -316,6 +317,23 @@ class SlotCopiesTest {
     }
 
     @Test
+    @KnownBug(value = "lone-copy-stopped-a-sound-table", failsWith = "a read after the crash")
+    void norThatOfACommitWhichMetAnEmptyTable() {
+        Node first = cluster.startRemote("a");
+        TableFixture.takeOver(first.table());
+        objects.create(cluster.dataFile("live"), ByteBuffer.allocate(100));
+        first.pauseAt(
+                SLOT, () -> assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> first.send(Edit.add("alone", 100), KEYED)));
+        first.send(Edit.add("live", 100), CommitOptions.NONE);
+        first.store.crash();
+        loseLastSlot();
+
+        assertThat(catchThrowable(cluster.startRemote("a")::version))
+                .as("a read after the crash")
+                .isNull();
+    }
+
+    @Test
     void oneThatItsCommitNeededKeepsItOutOfABucketToo() {
         Node first = cluster.startRemote("a");
         for (String path : List.of("live", "last")) {
@@ -326,7 +344,10 @@ class SlotCopiesTest {
         loseLastSlot();
         objects.delete(List.of(cluster.dataFile("last")));
 
-        assertRefused(ErrorCode.CORRUPT, cluster.startRemote("a")::version);
+        Node restarted = cluster.startRemote("a");
+        assertRefused(ErrorCode.CORRUPT, restarted::version);
+        objects.create(cluster.dataFile("last"), ByteBuffer.allocate(1));
+        assertThat(restarted.version()).isEqualTo(2);
     }
 
     @Test
