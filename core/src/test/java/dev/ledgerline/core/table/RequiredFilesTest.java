@@ -16,6 +16,7 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -239,6 +240,19 @@ class RequiredFilesTest {
         assertThat(looksAt("new", received)).hasSize(1);
         assertThat(looksAt("new", sequenced)).isEmpty();
         assertLacks("x", () -> receiver.send(Edit.add("x", SIZE), CommitOptions.NONE));
+    }
+
+    @Test
+    void aReceiverThatHasNotHeardOfThePropertyExemptsNoPlaceholder() {
+        node.commit(adds("real-", 1));
+        node.store.moveFarAway();
+        Cluster.Node receiver = cluster.startRemote("b");
+        receiver.version();
+        Table lagging = receiver.table();
+        state("true");
+        byte[] add = "{\"add\":{\"path\":\"x\",\"size\":1}}\n".getBytes(StandardCharsets.UTF_8);
+
+        assertLacks("x", () -> lagging.commitLines(add, add.length, CommitOptions.NONE));
     }
 
     @Test

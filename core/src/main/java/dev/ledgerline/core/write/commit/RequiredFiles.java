@@ -61,7 +61,10 @@ final class RequiredFiles {
         boolean isStated = "true".equals(stated);
         boolean isExempt =
                 exemptPaths.addAndGet(-pathsOf(change)) > 0 || state.files().liveFiles() == 0;
-        if (!mayNeedLook(request, state) || (isExempt && !isStated)) {
+        // A receiver that has yet to hear of the property vouches for placeholders without a look.
+        boolean onlyPlaceholders =
+                isStated && change.addCount() > 0 && request.options().sender().sawFiles();
+        if (!onlyPlaceholders && (!mayNeedLook(request, state) || (isExempt && !isStated))) {
             return Look.NONE;
         }
         boolean areFew = change.addCount() <= FileSearch.FEW_PATHS;
@@ -70,7 +73,7 @@ final class RequiredFiles {
                 : storage.resources().cores();
         Future<Optional<String>> look = cores.submitBlocking(() -> {
             if (isStated) {
-                return Optional.ofNullable(anyAbsent(change, soughtSizes(state)));
+                return Optional.ofNullable(anyAbsent(change, size -> !onlyPlaceholders || isPlaceholder(size)));
             } else if (areFew) {
                 return Optional.ofNullable(lookBeforeSampling(change, state));
             }
