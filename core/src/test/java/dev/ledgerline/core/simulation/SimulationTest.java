@@ -45,6 +45,7 @@ class SimulationTest {
                             "delete landed twice")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
+                    .containsKeys("proof given", "proof refused")
                     .containsKeys("range lent", "range lent amid disagreement")
                     .containsKeys(
                             "marker lost",
