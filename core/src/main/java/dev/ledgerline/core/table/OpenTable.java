@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
@@ -72,6 +73,7 @@ final class OpenTable {
             Planner planner,
             Peers peers,
             Members members,
+            StoreProbe probe,
             LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, binding, resources, clock);
         if (peers.self().isEmpty()) {
@@ -85,7 +87,7 @@ final class OpenTable {
         this.packer = jobs.packer();
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
-        this.router = new Router(table, peers, members, proof, currentLeader, recovery);
+        this.router = new Router(table, peers, members, probe, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
