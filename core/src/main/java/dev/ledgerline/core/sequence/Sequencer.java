@@ -9,6 +9,8 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Transitions;
 import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
@@ -41,6 +43,7 @@ public final class Sequencer {
     private final Entry.Fence fence;
     private final Transitions transitions;
     private final Platform platform;
+    private final Cores cores;
     private final RecentSlots recent = new RecentSlots();
 
     // Guarded by this, which is never held across a call to the store or to a proposal.
@@ -69,6 +72,7 @@ public final class Sequencer {
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
+        this.cores = storage.resources().cores();
         this.pipeline = new Pipeline(head, platform, recent, start, this::end);
     }
 
@@ -242,6 +246,10 @@ public final class Sequencer {
             end();
             throw new NotSequencerException();
         }
+        return cores.inTurn(Effort.serial(), () -> draftOn(base));
+    }
+
+    private @Nullable InFlightSlot draftOn(TableState base) {
         Draft draft = new Draft(transitions, base, term());
         try {
             for (Ticket ticket = next(draft); ticket != null; ticket = next(draft)) {

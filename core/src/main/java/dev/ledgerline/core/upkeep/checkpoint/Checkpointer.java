@@ -9,6 +9,7 @@ import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Upkeep;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
@@ -271,10 +272,10 @@ public final class Checkpointer {
             pipeline.write(head);
         } else if (!head.isCheckpointDue()) {
             // A fold that landed after a due version would take that checkpoint's inputs away.
-            Adoption.submit(
-                    table,
-                    List.of(Relayout.foldingTail(storage, head, head.slot())),
-                    draft -> !draft.isCheckpointDue());
+            Relayout fold = storage.resources()
+                    .cores()
+                    .inTurn(Effort.fold(), () -> Relayout.foldingTail(storage, head, head.slot()));
+            Adoption.submit(table, List.of(fold), draft -> !draft.isCheckpointDue());
         } else if (!pipeline.writeDue()) {
             // A predecessor may have folded the due version's tail and crashed. Commits need only a later root.
             TableState newest = table.head().peek();
