@@ -23,13 +23,6 @@ public final class LockWaits {
         }
     }
 
-    /** The same limit, for one who polls. */
-    public static void requirePatience(long waitedNanos, String activity) {
-        if (waitedNanos > PATIENCE.toNanos()) {
-            throw tooLong(activity);
-        }
-    }
-
     static LedgerlineException tooLong(String activity) {
         return tooLong(activity, PATIENCE);
     }

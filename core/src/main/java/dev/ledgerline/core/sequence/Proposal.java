@@ -4,6 +4,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Something that wants into the log. */
 @FunctionalInterface
@@ -25,6 +26,16 @@ public interface Proposal {
     /** Whether {@link #decide} would be quick. If not, {@link #prepare} gets another go, though not for ever. */
     default boolean isPreparedFor(TableState draft) {
         return true;
+    }
+
+    /** That of a client's write, which waits its turn to be prepared. Null for any other proposal. */
+    default @Nullable Backlog backlog() {
+        return null;
+    }
+
+    /** Whether what {@link #decide} has entered in the log is a refusal. What its sender does about that may block. */
+    default boolean isRefusal() {
+        return false;
     }
 
     /** Whether this goes before those that are waiting, because they in turn wait for it when it falls behind. */

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class Sequencer {
     private final Transitions transitions;
     private final Platform platform;
     private final Cores cores;
+    private final Intake intake;
     private final RecentSlots recent = new RecentSlots();
 
     // Guarded by this, which is never held across a call to the store or to a proposal.
@@ -73,6 +75,7 @@ public final class Sequencer {
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
         this.cores = storage.resources().cores();
+        this.intake = new Intake(platform, head::peek, this::waiting);
         this.pipeline = new Pipeline(head, platform, recent, start, this::end);
     }
 
@@ -100,14 +103,25 @@ public final class Sequencer {
 
     /** Like {@link #submit}, but leaves the wait to the caller. */
     public Pending<Proposal> begin(Proposal proposal) {
-        Ticket first = enqueue(proposal, 1);
-        return new Pending<>(first.smooth, () -> {
-            Ticket ticket = first;
-            for (int attempt = 2; !await(ticket); attempt++) {
-                ticket = enqueue(proposal, attempt);
+        return begin(proposal, 1);
+    }
+
+    private Pending<Proposal> begin(Proposal proposal, int attempt) {
+        return admit(proposal, attempt, place -> {
+            Ticket ticket;
+            try (place) {
+                proposal.prepare(head.peek());
+                ticket = enqueue(proposal, attempt < PREPARATIONS);
             }
-            return proposal;
+            writeIfIdle();
+            return Pending.after(
+                    ticket.smooth, () -> await(ticket) ? Pending.done(proposal) : begin(proposal, attempt + 1));
         });
+    }
+
+    private <T> Pending<T> admit(Proposal proposal, int attempt, Function<Intake.Place, Pending<T>> prepare) {
+        Backlog backlog = proposal.backlog();
+        return backlog == null ? prepare.apply(() -> {}) : intake.admit(backlog, attempt > 1, prepare);
     }
 
     /**
@@ -151,21 +165,25 @@ public final class Sequencer {
         return pipeline.hasBeenWritingFor(period) && head.leads(head.peek());
     }
 
-    private Ticket enqueue(Proposal proposal, int attempt) {
-        proposal.prepare(head.peek());
-        Ticket ticket = new Ticket(proposal, attempt < PREPARATIONS);
-        synchronized (this) {
-            if (proposal.isUpkeep()) {
-                queue.addFirst(ticket);
-            } else {
-                queue.addLast(ticket);
-            }
+    private synchronized int waiting() {
+        return queue.size();
+    }
+
+    private synchronized Ticket enqueue(Proposal proposal, boolean mayBounce) {
+        Ticket ticket = new Ticket(proposal, mayBounce);
+        if (proposal.isUpkeep()) {
+            queue.addFirst(ticket);
+        } else {
+            queue.addLast(ticket);
         }
-        // On an idle log the proposer writes its own slot, which saves waking two threads.
+        return ticket;
+    }
+
+    /** On an idle log the proposer writes its own slot, which saves waking two threads. */
+    private void writeIfIdle() {
         if (takeTurn()) {
             Trace.run(Phase.TURN, this::writeSlot);
         }
-        return ticket;
     }
 
     /** Returns false if the proposal was sent back for more preparation. */
@@ -198,6 +216,7 @@ public final class Sequencer {
         if (takeTurn()) {
             platform.start(this::writeSlot);
         }
+        intake.advance();
     }
 
     private synchronized boolean takeTurn() {
@@ -382,5 +401,6 @@ public final class Sequencer {
             queue.clear();
         }
         waiting.forEach(ticket -> ticket.settle(cause));
+        intake.refuseAll(cause);
     }
 }

@@ -28,6 +28,6 @@ final class Ticket {
     void settle(@Nullable RuntimeException instead) {
         failure = instead == null ? failure : instead;
         settled.release();
-        smooth.complete(failure == null && !bounced);
+        smooth.complete(failure == null && !bounced && !proposal.isRefusal());
     }
 }

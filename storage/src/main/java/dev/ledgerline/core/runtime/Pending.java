@@ -38,6 +38,11 @@ public final class Pending<T> {
         return new Pending<>(CompletableFuture.completedFuture(false), work);
     }
 
+    /** Work in two parts. {@code next} waits for the first, unless that is {@code smooth}, and begins the second. */
+    public static <T> Pending<T> after(CompletableFuture<Boolean> smooth, Supplier<Pending<T>> next) {
+        return new Pending<>(() -> new Retry<>(next.get()), smooth);
+    }
+
     /** Begins {@code work}, whose failure to begin is thrown only when it is finished. */
     public static <T> Pending<T> begin(Supplier<Pending<T>> work) {
         try {

@@ -10,15 +10,12 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Upkeep;
 import dev.ledgerline.core.runtime.Effort;
-import dev.ledgerline.core.runtime.Phase;
-import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.runtime.Trace;
+import dev.ledgerline.core.sequence.Backlog;
 import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
@@ -42,7 +39,6 @@ public final class Checkpointer {
     /** Only small commits go on beyond this, so that a replay from the root before them stays within its allowance. */
     private static final long TAIL_BYTES_FOR_LARGE_COMMITS = 8 << 20;
 
-    private static final Duration POLL = Duration.ofMillis(20);
     private static final int ATTEMPTS = 3;
     private static final String ACTIVITY = "writing a checkpoint";
 
@@ -137,23 +133,20 @@ public final class Checkpointer {
         return stepAndUnlock(this::isDue) || madeUp;
     }
 
-    /** Slows a committer of {@code inlineBytes} down, by having it do or await the checkpoints that have fallen behind. */
-    public void relieve(long inlineBytes) {
-        Predicate<TableState> needed = state -> isNearlyBehind(state, inlineBytes);
-        Platform platform = storage.platform();
-        long sinceNanos = platform.nanoTime();
-        // Whoever is at work holds the lock until some roots are written, and the tail shrinks before that.
-        while (needed.test(table.head().peek())) {
-            try (Trace.Span unused = Trace.enter(Phase.CHECKPOINT)) {
-                if (working.tryLock()) {
-                    stepForCommit(needed);
-                    sinceNanos = platform.nanoTime();
-                } else {
-                    LockWaits.requirePatience(platform.nanoTime() - sinceNanos, ACTIVITY);
-                    platform.sleep(POLL);
-                }
+    /** The checkpoints that a commit of {@code inlineBytes} must wait for. */
+    public Backlog backlogFor(long inlineBytes) {
+        return new Backlog() {
+            @Override
+            public boolean holdsBackIn(TableState head) {
+                return isNearlyBehind(head, inlineBytes);
             }
-        }
+
+            @Override
+            public void workOff() {
+                LockWaits.await(working, ACTIVITY);
+                stepForCommit(this::holdsBackIn);
+            }
+        };
     }
 
     /** This machine's disk is not the commit's fault. As with trouble with the store, a coordinator that asked takes over. */

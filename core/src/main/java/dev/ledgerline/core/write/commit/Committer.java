@@ -25,6 +25,7 @@ import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.sequence.Backlog;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.SingleUse;
@@ -86,9 +87,9 @@ public final class Committer {
     public Pending<CommitResult> begin(
             CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.write() instanceof Write.Restore restore) {
-            checkpointer.relieve(0);
             try {
-                return Pending.done(new Restore(table, gate, request, restore.version()).run());
+                return Pending.done(
+                        new Restore(table, gate, checkpointer.backlogFor(0), request, restore.version()).run());
             } finally {
                 requiredFiles.forgetSample();
             }
@@ -123,6 +124,7 @@ public final class Committer {
         private final Tagging tagging;
         private final SingleUse singleUse;
         private final Loan foundRows = table.storage().resources().cache().newLoan();
+        private Backlog backlog;
         private @Nullable ReadCheck readCheck;
         private Allowance.@Nullable Share readMemory;
         /** Held back until the key has been looked for in the newest state, since this may be a repeat, or have one. */
@@ -150,20 +152,35 @@ public final class Committer {
             this.tagging = Tagging.of(request.write().alteration());
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.write().merge() == null ? change : Change.EMPTY, inlineIds);
+            this.backlog = checkpointer.backlogFor(inlineBytes);
             this.readCheck = readCheck;
         }
 
         Pending<CommitResult> begin() {
-            Pending<?> decided = table.sequencer().begin(this);
-            // What the sender does about a refusal may block.
-            return new Pending<>(decided.smooth().thenApply(smooth -> smooth && !outcome.isRefusal()), () -> {
-                try {
-                    decided.finish();
-                } finally {
-                    gate.open(this);
-                }
-                return outcome.answer();
-            });
+            TableState head = table.head().peek();
+            if (backlog.holdsBackIn(head) && needsNoLookUp(head)) {
+                backlog = Backlog.NONE;
+            }
+            return table.sequencer()
+                    .begin(this)
+                    .map(decided -> {
+                        gate.open(this);
+                        return outcome.answer();
+                    })
+                    .recovering(RuntimeException.class, failure -> {
+                        gate.open(this);
+                        throw failure;
+                    });
+        }
+
+        @Override
+        public Backlog backlog() {
+            return backlog;
+        }
+
+        @Override
+        public boolean isRefusal() {
+            return outcome.isRefusal();
         }
 
         @Override
@@ -184,15 +201,27 @@ public final class Committer {
 
         @Override
         public void prepare(TableState recent) {
-            if (outcome.isDecidedIn(recent) || isStale(recent) || request.write() instanceof Write.Objected) {
+            if (resolution.paths() > FEW_PATHS) {
+                prepareFrom(recent);
+                return;
+            }
+            table.storage().resources().cores().inTurn(() -> {
+                prepareFrom(recent);
+                return this;
+            });
+        }
+
+        private boolean needsNoLookUp(TableState state) {
+            return outcome.isDecidedIn(state) || isStale(state) || request.write() instanceof Write.Objected;
+        }
+
+        private void prepareFrom(TableState recent) {
+            if (needsNoLookUp(recent)) {
                 return;
             }
             outcome.noteNewIn(recent);
-            checkpointer.relieve(inlineBytes);
             lookForFiles(recent);
-            TableState state = resolution.paths() <= FEW_PATHS
-                    ? table.storage().resources().cores().inTurn(this::lookUp)
-                    : lookUp();
+            TableState state = lookUp();
             vacuumed.objectionIn(state);
             spares.objectionIn(state);
             expiry.prepare(recent);

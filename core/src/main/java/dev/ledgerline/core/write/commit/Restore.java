@@ -12,6 +12,7 @@ import dev.ledgerline.core.log.snapshot.Rows;
 import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.sequence.Backlog;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
@@ -37,6 +38,7 @@ final class Restore implements Proposal {
     private final TableLog table;
     private final Platform platform;
     private final CommitGate gate;
+    private final Backlog backlog;
     private final CommitRequest request;
     private final long restored;
     private final WriteOutcome outcome;
@@ -54,10 +56,11 @@ final class Restore implements Proposal {
     private Duration lastStep = Duration.ZERO;
     private int openSteps;
 
-    Restore(TableLog table, CommitGate gate, CommitRequest request, long restored) {
+    Restore(TableLog table, CommitGate gate, Backlog backlog, CommitRequest request, long restored) {
         this.table = table;
         this.platform = table.storage().platform();
         this.gate = gate;
+        this.backlog = backlog;
         this.request = request;
         this.restored = restored;
         this.outcome = new WriteOutcome(table, request);
@@ -76,6 +79,11 @@ final class Restore implements Proposal {
                 undo.close();
             }
         }
+    }
+
+    @Override
+    public Backlog backlog() {
+        return backlog;
     }
 
     @Override
