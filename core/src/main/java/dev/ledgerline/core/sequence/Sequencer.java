@@ -35,6 +35,8 @@ public final class Sequencer {
 
     private static final int PREPARATIONS = 6;
 
+    private static final int PREPARATIONS_IF_LARGE = 16;
+
     private static final int WORTH_A_SLOT = 48;
 
     private final Log log;
@@ -46,6 +48,7 @@ public final class Sequencer {
     private final Platform platform;
     private final Cores cores;
     private final Intake intake;
+    private final LayoutHold layout;
     private final RecentSlots recent = new RecentSlots();
 
     // Guarded by this, which is never held across a call to the store or to a proposal.
@@ -75,6 +78,7 @@ public final class Sequencer {
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
         this.cores = storage.resources().cores();
+        this.layout = new LayoutHold(platform);
         this.intake = new Intake(platform, head::peek, this::waiting);
         this.pipeline = new Pipeline(head, platform, recent, start, this::end);
     }
@@ -117,6 +121,48 @@ public final class Sequencer {
             return Pending.after(
                     ticket.smooth, () -> await(ticket) ? Pending.done(proposal) : begin(proposal, attempt + 1));
         });
+    }
+
+    /**
+     * Like {@link #submit}, for a proposal that would hold all others up if it were decided unprepared, so that it never
+     * is. After its first preparation it {@linkplain LayoutHold holds the layout} until it is in.
+     */
+    public void submitLarge(Proposal proposal) {
+        prepare(proposal, 1);
+        layout.during(() -> {
+            for (int attempt = 2; !tryToLand(proposal); attempt++) {
+                if (attempt > PREPARATIONS_IF_LARGE) {
+                    throw LedgerlineException.busy(
+                            "Other writes kept overtaking this large commit. Nothing was written. Try again.");
+                }
+                prepare(proposal, attempt);
+            }
+        });
+    }
+
+    /** For a compaction, before it is submitted. Waits for the large commits that are catching up now. */
+    public void awaitLargeCommits() {
+        layout.pass();
+    }
+
+    private void prepare(Proposal proposal, int attempt) {
+        admit(proposal, attempt, place -> {
+                    try (place) {
+                        proposal.prepare(head.peek());
+                    }
+                    return Pending.done(proposal);
+                })
+                .finish();
+    }
+
+    /** A try may empty the pipeline, so none is made that is bound to fail. */
+    private boolean tryToLand(Proposal proposal) {
+        if (!proposal.isPreparedFor(head.peek())) {
+            return false;
+        }
+        Ticket ticket = enqueue(proposal, true);
+        writeIfIdle();
+        return await(ticket);
     }
 
     private <T> Pending<T> admit(Proposal proposal, int attempt, Function<Intake.Place, Pending<T>> prepare) {

@@ -48,6 +48,9 @@ public final class Committer {
     /** A large commit may take a little longer in its turn, since each new run costs it more, and each try empties the pipeline. */
     private static final int PATHS_PER_QUICK_PROBE = 2;
 
+    /** A large commit that small ones have outrun so often holds them back too, for as long as it takes to catch up. */
+    private static final int PREPARATIONS_BESIDE_OTHERS = 8;
+
     private static final int FEW_PATHS = 256;
 
     /** The rows that fewer paths can find take less than a request's buffers. */
@@ -133,6 +136,7 @@ public final class Committer {
         private RequiredFiles.@Nullable Look look;
         private boolean isCovered;
         private boolean holdsItsFiles;
+        private int preparations;
         private long longestComparisonNanos;
 
         Attempt(CommitRequest request, @Nullable ReadCheck readCheck) {
@@ -161,9 +165,10 @@ public final class Committer {
             if (backlog.holdsBackIn(head) && needsNoLookUp(head)) {
                 backlog = Backlog.NONE;
             }
-            return table.sequencer()
-                    .begin(this)
-                    .map(decided -> {
+            Pending<Proposal> decision = isLarge()
+                    ? Pending.blocking(this::submitLarge)
+                    : table.sequencer().begin(this);
+            return decision.map(decided -> {
                         gate.open(this);
                         return outcome.answer();
                     })
@@ -171,6 +176,11 @@ public final class Committer {
                         gate.open(this);
                         throw failure;
                     });
+        }
+
+        private Proposal submitLarge() {
+            table.sequencer().submitLarge(this);
+            return this;
         }
 
         @Override
@@ -220,6 +230,10 @@ public final class Committer {
                 return;
             }
             outcome.noteNewIn(recent);
+            preparations++;
+            if (holdsAllFiles()) {
+                closeGate();
+            }
             lookForFiles(recent);
             TableState state = lookUp();
             vacuumed.objectionIn(state);
@@ -249,7 +263,9 @@ public final class Committer {
             replacements.judge(state, readCheck);
             longestComparisonNanos =
                     Math.max(longestComparisonNanos, table.storage().platform().nanoTime() - startNanos);
-            gate.pass();
+            if (!holdsAllFiles()) {
+                gate.pass();
+            }
             outcome.notePrepared();
         }
 
@@ -265,12 +281,23 @@ public final class Committer {
         private void takeTurnAtItsFiles(TableState state) {
             if (!replacements.isPreparedFor(state)) {
                 holdsItsFiles = true;
-                gate.close(this, Duration.ofSeconds(1).plusNanos(3 * longestComparisonNanos), change.adds());
-                // Those that have passed the gate already land first.
-                table.sequencer().submit(draft -> List.of());
+                closeGate();
             } else if (!holdsItsFiles && !resolution.killedIn(state.files()).isEmpty()) {
                 gate.pass(resolution);
             }
+        }
+
+        private boolean holdsAllFiles() {
+            return preparations > PREPARATIONS_BESIDE_OTHERS;
+        }
+
+        private void closeGate() {
+            gate.close(
+                    this,
+                    Duration.ofSeconds(1).plusNanos(3 * longestComparisonNanos),
+                    holdsAllFiles() ? null : change.adds());
+            // Those that have passed the gate already land first.
+            table.sequencer().submit(draft -> List.of());
         }
 
         private boolean hasReadOtherColumns(TableState state) {
@@ -312,12 +339,17 @@ public final class Committer {
             boolean quick = !checkpointer.isBehind(draft, inlineBytes)
                     && resolution.probesLeft(draft.files()) + revivals.probesLeft(draft)
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
-                    && ((vacuumed.isPreparedFor(draft) && spares.isPreparedFor(draft)) || isStale(draft))
-                    && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
+                    && vacuumed.isPreparedFor(draft)
+                    && spares.isPreparedFor(draft)
+                    && (heldBack != null || hasFollowedLogTo(draft));
+            return quick || needsNoLookUp(draft);
+        }
+
+        private boolean hasFollowedLogTo(TableState draft) {
+            return singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null
                             || (readCheck.versionsBehind(draft) <= QUICK_VERSIONS && !readCheck.hasLongJoinLeft(draft)))
-                    && (isStale(draft) || replacements.isPreparedFor(draft));
-            return quick || outcome.isDecidedIn(draft) || request.write() instanceof Write.Objected;
+                    && replacements.isPreparedFor(draft);
         }
 
         @Override
