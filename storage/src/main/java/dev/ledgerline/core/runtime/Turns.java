@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A sequencer's serial step never waits. Folds wait only for each other, once they have half of the cores.
- *   <li>Cheap work has a turn for each core that those leave.
+ *   <li>Cheap work has a turn for each core that those leave, and for half of all at least.
  *   <li>Costly work shares the rest, in short slices and the cheapest first, and leaves one core free while cheap work
  *       keeps coming.
  * </ol>
@@ -282,10 +282,9 @@ public final class Turns {
         return cores - serial.running.size() - folds.running.size();
     }
 
-    /** Cheap work may crowd costly work, but not beside a serial step, which would be crowded too. */
+    /** With fewer than half of the cores, small plans and commits would lose their share to threads that take no turns. */
     private boolean hasCheapTurn() {
-        int taken = serial.running.isEmpty() ? 0 : costly.running.size();
-        return cheap.running.size() < Math.max(1, coresLeft() - taken);
+        return cheap.running.size() < Math.max((cores + 1) / 2, coresLeft());
     }
 
     /** Half of the cores, since every commit pays for runs that await compaction. Bulk work alone makes do with a quarter. */
