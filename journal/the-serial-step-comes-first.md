@@ -6,17 +6,32 @@ At ten times the rates, a sequencer that had fallen behind did not catch up. On 
 Each commit was prepared as it came, a thread that had waited 100 ms for a [turn](turns.md) went ahead without one, and folds ranked with compactions. Commits then polled for those folds, holding their places in the lane.
 A merge's commit was sent back by each compaction and each other merge, and on its sixth try was decided whatever was left. That once stopped all commits for 3.8 s.
 
-## Cores
+## Cores: tried, and taken out
 
-A draft takes a turn at once, and cheap and costly work have one fewer while it runs. Folds do the same, up to half of the cores. All of a small commit's preparation now needs a turn, where only its look-up did.
+The commits "Give the serial step and folds the first claim on the cores" and "Leave cheap work half of the cores beside drafts and folds" hold this design.
+A draft took a turn at once, and other work had one fewer while it ran. Folds did the same, up to half of the cores. All of a small commit's preparation needed a turn.
+No waiter went ahead after 100 ms. Instead a holder's turn lapsed after 100 ms without a slice's end, and a sleep gave it up.
 
-Going ahead after 100 ms existed because a holder may be blocked, even by the waiter. But it judged the waiter, so an overload set every thread running. Now the holder is judged: its turn lapses after 100 ms without a slice's end.
-A sleep or a wait for a semaphore gives the turn up. Work of 8 to 24 ms still goes ahead after 4 ms, since it is mostly small plans in cold code, and has had a turn before.
+`bench commits --profile distant --coordinators 1 --writers 600 --files 1M --layout hashed`, four cores, 12 s after a warm-up of 25 s, in the order shown.
+The machine's other cores were overloaded, and both builds were still warming up. "After" is the first of those commits together with the admission below. The draft's times are of the last 5 s that each run reported.
 
-Not built:
+| build | commits a second | mean wait for the turn, ms | the draft computed; waited for a core, ms |
+| --- | --- | --- | --- |
+| before | 746 | 194 | 638; 1,591 |
+| after | 682 | 16 | 778; 827 |
+| before | 667 | 261 | 744; 1,876 |
+| after | 538 | 18 | 742; 791 |
 
-- **A drafting thread.** One for each table is thousands, and one for all lets a table's slow store stop the others. The rank belongs to the step, on whichever thread takes it.
-- **Priorities of the system**, for the reasons in [turns](turns.md). So the step still shares the cores with the collector, the compilers, HTTP and the S3 client.
+So the draft waited half as long, but the table took 9 and 19% fewer commits. At 3.6 busy cores that is 5 ms for each, and 3,000 a second need 1.3.
+The second commit was not timed. On cores shared with eight times as many other threads, a load with merges crawled and did not end, with both commits, and a crowd of 400 commits was not served in 10 s with the first. The old build was not run beside either.
+
+Causes, of which only the last was seen:
+
+- Turns restrain only threads that take them. The compilers, the collector, HTTP and the S3 client got the share that commits gave up, and the draft still waited as long as it computed.
+- A draft that keeps up makes smaller slots, and each costs several requests.
+- Cheap turns had moved from a semaphore to the scheduler's monitor, where a dump showed 44 threads blocked.
+
+The next try should keep the semaphore, and make slots fuller while the cores are busy. One thread for each table's drafts would be thousands, and one for all lets a slow table stop the others.
 
 ## Admission
 
@@ -37,6 +52,7 @@ So from the ninth preparation it holds them too, and after the sixteenth it gets
 
 ## Left
 
+- The draft and the folds have no rank at the cores, and a thread still goes ahead after 100 ms. Admission and the hold were not timed by themselves.
 - A draft still waits for the store if a run that has arrived since the preparation is not on the disk, and the same goes for bytes evicted since.
 - Commits of fewer than 32,768 paths, restores, vacuum's claims and adoptions are still decided on their sixth try.
 - Commits wait parsed, at the sequencer, and are forwarded one by one. Compactions run on the sequencer unless a worker takes them.

@@ -9,8 +9,6 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Transitions;
 import dev.ledgerline.core.proof.LogCheck;
-import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
@@ -46,7 +44,6 @@ public final class Sequencer {
     private final Entry.Fence fence;
     private final Transitions transitions;
     private final Platform platform;
-    private final Cores cores;
     private final Intake intake;
     private final LayoutHold layout;
     private final RecentSlots recent = new RecentSlots();
@@ -77,7 +74,6 @@ public final class Sequencer {
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
-        this.cores = storage.resources().cores();
         this.layout = new LayoutHold(platform);
         this.intake = new Intake(platform, head::peek, this::waiting);
         this.pipeline = new Pipeline(head, platform, recent, start, this::end);
@@ -311,10 +307,6 @@ public final class Sequencer {
             end();
             throw new NotSequencerException();
         }
-        return cores.inTurn(Effort.serial(), () -> draftOn(base));
-    }
-
-    private @Nullable InFlightSlot draftOn(TableState base) {
         Draft draft = new Draft(transitions, base, term());
         try {
             for (Ticket ticket = next(draft); ticket != null; ticket = next(draft)) {

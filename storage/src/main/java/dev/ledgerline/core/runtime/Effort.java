@@ -15,33 +15,6 @@ public final class Effort {
     private final AtomicLong spentNanos = new AtomicLong();
     private volatile boolean isKnownCostly;
 
-    private final Kind kind;
-
-    private enum Kind {
-        SERIAL,
-        FOLD,
-        OTHER
-    }
-
-    public Effort() {
-        this(Kind.OTHER);
-    }
-
-    private Effort(Kind kind) {
-        this.kind = kind;
-        this.isKnownCostly = kind != Kind.OTHER;
-    }
-
-    /** For the step that all of a table's writes pass through one at a time. It takes a core from others at once. */
-    public static Effort serial() {
-        return new Effort(Kind.SERIAL);
-    }
-
-    /** For folding a checkpoint. It goes before cheap work too, since commits stop if it falls behind. */
-    public static Effort fold() {
-        return new Effort(Kind.FOLD);
-    }
-
     public static Effort costly() {
         Effort effort = new Effort();
         effort.markCostly();
@@ -78,14 +51,6 @@ public final class Effort {
     /** For work that need not prove it. */
     public void markCostly() {
         isKnownCostly = true;
-    }
-
-    boolean isSerial() {
-        return kind == Kind.SERIAL;
-    }
-
-    boolean isFold() {
-        return kind == Kind.FOLD;
     }
 
     boolean isBulk() {

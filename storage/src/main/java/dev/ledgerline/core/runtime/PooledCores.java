@@ -34,7 +34,7 @@ final class PooledCores implements Cores {
     private static final long ALONE_NANOS = 1_000_000;
 
     /** Those who have the turns may be waiting for a slow disk rather than computing. */
-    private static final Duration TURN_LAPSES_AFTER = Duration.ofMillis(100);
+    private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMillis(100);
 
     private final JobQueue queue = new JobQueue();
     private final int count;
@@ -58,7 +58,7 @@ final class PooledCores implements Cores {
         this.count = count;
         this.turns = new Turns(
                 count,
-                TURN_LAPSES_AFTER,
+                LONGEST_WAIT_FOR_TURN,
                 System::nanoTime,
                 ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         this.platform = platform;

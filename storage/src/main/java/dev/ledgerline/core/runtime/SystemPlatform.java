@@ -56,7 +56,6 @@ final class SystemPlatform implements Platform {
     /** Parks, because {@code Thread.sleep} rounds up to whole milliseconds on Java 17. */
     @Override
     public void sleep(Duration duration) {
-        Turns.leave();
         long deadline = System.nanoTime() + duration.toNanos();
         for (long left = duration.toNanos(); left > 0; left = deadline - System.nanoTime()) {
             LockSupport.parkNanos(left);
@@ -68,9 +67,6 @@ final class SystemPlatform implements Platform {
 
     @Override
     public boolean acquire(Semaphore signal, Duration timeout) {
-        if (signal.availablePermits() <= 0) {
-            Turns.leave();
-        }
         try {
             return signal.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {

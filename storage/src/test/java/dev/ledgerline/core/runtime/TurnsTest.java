@@ -8,11 +8,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,61 +117,6 @@ class TurnsTest {
         assertThat(effort.isCostly()).isFalse();
     }
 
-    @Test
-    void aSerialStepNeverWaits() {
-        turns.inTurn(new Effort(), () -> true);
-        start("compaction", Effort.costly());
-        List.of("a", "b", "c").forEach(name -> start(name, new Effort()));
-        start("draft", Effort.serial(), () -> turns.inTurn(Effort.bulk(), () -> true));
-
-        assertThat(begun).containsExactly("compaction", "a", "b", "draft");
-    }
-
-    @Test
-    void cheapWorkHasOneCoreFewerBesideASerialStep() {
-        Semaphore draft = start("draft", Effort.serial());
-        start("a", new Effort());
-        start("b", new Effort());
-        assertThat(begun).containsExactly("draft", "a");
-
-        draft.release();
-        await(() -> begun.contains("b"));
-    }
-
-    @Test
-    void aFoldWaitsOnlyForOtherFolds() {
-        turns.inTurn(new Effort(), () -> true);
-        start("compaction", Effort.costly());
-        List.of("a", "b", "c").forEach(name -> start(name, new Effort()));
-        Semaphore fold = start("fold", Effort.fold());
-        start("second fold", Effort.fold());
-        assertThat(begun).containsExactly("compaction", "a", "b", "fold");
-
-        fold.release();
-        await(() -> begun.contains("second fold"));
-    }
-
-    @Test
-    void aLongWaitEarnsNoTurnButTheTurnOfABlockedHolderLapses() {
-        Duration lease = Duration.ofMillis(2);
-        AtomicLong looks = new AtomicLong();
-        LongSupplier clock = () -> {
-            looks.incrementAndGet();
-            return nanos.get();
-        };
-        turns = new Turns(1, lease, clock, cpuNanos::get);
-        List.of("blocked", "a", "b", "c").forEach(name -> start(name, new Effort()));
-        long before = looks.get();
-        await(() -> looks.get() > before + 100 || begun.size() > 1);
-        assertThat(begun).containsExactly("blocked");
-
-        nanos.addAndGet(2 * lease.toNanos());
-        await(() -> begun.size() > 1);
-        long after = looks.get();
-        await(() -> looks.get() > after + 100 || begun.size() > 2);
-        assertThat(begun).containsExactly("blocked", "a");
-    }
-
     private Semaphore start(String name, Effort effort) {
         return start(name, effort, () -> {});
     }
@@ -185,19 +128,10 @@ class TurnsTest {
         threads.execute(() -> turns.inTurn(effort, () -> {
             first.run();
             begun.add(name);
-            return computeUntil(end);
+            return Platform.system().acquire(end, Duration.ofHours(1));
         }));
         await(() -> begun.size() + turns.waiting() > before);
         return end;
-    }
-
-    /** Unlike the platform's waits, this keeps the turn. */
-    private static boolean computeUntil(Semaphore end) {
-        try {
-            return end.tryAcquire(1, TimeUnit.HOURS);
-        } catch (InterruptedException testHasEnded) {
-            return false;
-        }
     }
 
     private static Effort spent(long millis) {

@@ -6,7 +6,6 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.CorruptException;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -218,15 +216,14 @@ final class CheckpointPipeline {
     private void begin(TableState state, List<Relayout> rewrites) {
         long bornSlot = table.head().peek().slot();
         TableState earlier = folding.isEmpty() ? null : folding.getLast().state;
-        Supplier<List<Relayout>> fold = () -> {
+        newest = new Checkpoint(state, cores.submitBlocking(() -> {
             List<Relayout> all = new ArrayList<>(rewrites);
             all.add(
                     earlier == null
                             ? Relayout.foldingTail(storage, state, bornSlot)
                             : Relayout.foldingTailSince(storage, earlier, state, bornSlot));
             return all;
-        };
-        newest = new Checkpoint(state, cores.submitBlocking(() -> cores.inTurn(Effort.fold(), fold)));
+        }));
         folding.add(newest);
         newestVersionUnderWay = state.version();
     }

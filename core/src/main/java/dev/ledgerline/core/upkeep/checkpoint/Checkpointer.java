@@ -9,7 +9,6 @@ import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Upkeep;
-import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.Backlog;
 import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -265,10 +264,10 @@ public final class Checkpointer {
             pipeline.write(head);
         } else if (!head.isCheckpointDue()) {
             // A fold that landed after a due version would take that checkpoint's inputs away.
-            Relayout fold = storage.resources()
-                    .cores()
-                    .inTurn(Effort.fold(), () -> Relayout.foldingTail(storage, head, head.slot()));
-            Adoption.submit(table, List.of(fold), draft -> !draft.isCheckpointDue());
+            Adoption.submit(
+                    table,
+                    List.of(Relayout.foldingTail(storage, head, head.slot())),
+                    draft -> !draft.isCheckpointDue());
         } else if (!pipeline.writeDue()) {
             // A predecessor may have folded the due version's tail and crashed. Commits need only a later root.
             TableState newest = table.head().peek();

@@ -211,21 +211,6 @@ public final class Committer {
 
         @Override
         public void prepare(TableState recent) {
-            if (resolution.paths() > FEW_PATHS) {
-                prepareFrom(recent);
-                return;
-            }
-            table.storage().resources().cores().inTurn(() -> {
-                prepareFrom(recent);
-                return this;
-            });
-        }
-
-        private boolean needsNoLookUp(TableState state) {
-            return outcome.isDecidedIn(state) || isStale(state) || request.write() instanceof Write.Objected;
-        }
-
-        private void prepareFrom(TableState recent) {
             if (needsNoLookUp(recent)) {
                 return;
             }
@@ -235,7 +220,9 @@ public final class Committer {
                 closeGate();
             }
             lookForFiles(recent);
-            TableState state = lookUp();
+            TableState state = resolution.paths() <= FEW_PATHS
+                    ? table.storage().resources().cores().inTurn(this::lookUp)
+                    : lookUp();
             vacuumed.objectionIn(state);
             spares.objectionIn(state);
             expiry.prepare(recent);
@@ -267,6 +254,10 @@ public final class Committer {
                 gate.pass();
             }
             outcome.notePrepared();
+        }
+
+        private boolean needsNoLookUp(TableState state) {
+            return outcome.isDecidedIn(state) || isStale(state) || request.write() instanceof Write.Objected;
         }
 
         /** Begins the look, once. */
