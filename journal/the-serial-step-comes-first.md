@@ -23,7 +23,8 @@ The machine's other cores were overloaded, and both builds were still warming up
 | after | 538 | 18 | 742; 791 |
 
 So the draft waited half as long, but the table took 9 and 19% fewer commits. At 3.6 busy cores that is 5 ms for each, and 3,000 a second need 1.3.
-The second commit was not timed. On cores shared with eight times as many other threads, a load with merges crawled and did not end, with both commits, and a crowd of 400 commits was not served in 10 s with the first. The old build was not run beside either.
+The second commit was not timed. On cores shared with eight times as many other threads, the first also failed to serve a crowd of 400 commits in 10 s.
+A load with merges crawled there, but it did so without this design too.
 
 Causes, of which only the last was seen:
 
