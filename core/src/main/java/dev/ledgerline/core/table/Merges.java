@@ -227,39 +227,46 @@ public final class Merges {
 
     /** The same with the version that {@link #newResult} was given. */
     public void putResult(String id, int task, Change result, @Nullable Long schemaVersion) {
-        prepareResult(id, task, List::of, head -> {
-                    if (schemaVersion == null && !result.adds().isEmpty()) {
-                        ActionSchema.of(head.definition()).requirePlainNames();
-                    }
-                    return result;
-                })
-                .run();
+        awaitingResult(id, task, () -> {}).ifPresent(head -> {
+            if (schemaVersion == null && !result.adds().isEmpty()) {
+                ActionSchema.of(head.definition()).requirePlainNames();
+            }
+            prepare(parse(id), task, result, List.of()).run();
+        });
     }
 
     /**
-     * Checks, indexes and looks up the runs that a worker wrote to the store itself, which takes processor time. Returns the step
-     * that {@linkplain #putResult hands them in}, which only waits for the store.
+     * Begins to {@linkplain #putResult hand in} runs that a worker wrote to the store itself, by waiting for the store to send
+     * them. The step that it returns checks, indexes and looks them up, which takes processor time. That step returns the
+     * last, which only waits for the store again.
      */
-    public Runnable prepareResult(String id, int task, byte[] handle) {
-        return prepareResult(
-                id, task, () -> Change.fromBytes(handle).inlineIds(), head -> Handles.accept(storage, head, handle));
+    public Supplier<Runnable> fetchResult(String id, int task, byte[] handle) {
+        TableState head =
+                awaitingResult(id, task, () -> Handles.fetch(storage, handle)).orElse(null);
+        if (head == null) {
+            return () -> () -> {};
+        }
+        return () -> {
+            Change result = Handles.accept(storage, head, handle);
+            return prepare(parse(id), task, result, Change.fromBytes(handle).inlineIds());
+        };
     }
 
-    private Runnable prepareResult(
-            String id, int task, Supplier<List<RunId>> inlineIds, Function<TableState, Change> checked) {
+    /** The newest state, unless the merge is committed. {@code meanwhile} runs beside the proof of that state. */
+    private Optional<TableState> awaitingResult(String id, int task, Runnable meanwhile) {
         RunId merge = parse(id);
-        Change result = recovery.around(() -> table.ahead(head -> {
-                    if (requireKnown(head, merge).merge(merge).isEmpty()) {
-                        return Optional.<Change>empty();
-                    }
-                    requireTask(head, id, task);
-                    head.features().requireWritable();
-                    return Optional.of(checked.apply(head));
-                }))
-                .orElse(null);
-        if (result == null) {
-            return () -> {};
-        }
+        return recovery.around(() -> table.ahead(head -> {
+            if (requireKnown(head, merge).merge(merge).isEmpty()) {
+                return Optional.<TableState>empty();
+            }
+            requireTask(head, id, task);
+            head.features().requireWritable();
+            meanwhile.run();
+            return Optional.of(head);
+        }));
+    }
+
+    private Runnable prepare(RunId merge, int task, Change result, List<RunId> inlineIds) {
         if (result.runs().anyMatch(run -> run.id().bornSlot() < merge.bornSlot())) {
             throw LedgerlineException.badRequest(
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
@@ -267,8 +274,7 @@ public final class Merges {
         misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
         IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
         TaskResult found = new Results(table).lookUp(result);
-        List<RunId> handedIn = inlineIds.get();
-        return () -> new MergeObjects(storage, merge).writeResult(task, found, handedIn);
+        return () -> new MergeObjects(storage, merge).writeResult(task, found, inlineIds);
     }
 
     /** Commits all results as one version. A repeat gives the same version. */

@@ -81,10 +81,11 @@ public final class MergeObjects {
      * @param inlineIds those that its inline runs had in a handle
      */
     public void writeResult(int task, TaskResult handedIn, List<RunId> inlineIds) {
-        requireNotLost(task);
         Change result = handedIn.change();
         // The runs that were handed in are used up even if the task keeps a copy of them.
-        SingleUse.reserveForTask(storage, result, inlineIds, id, task);
+        List<Runnable> first = List.of(
+                () -> requireNotLost(task), () -> SingleUse.reserveForTask(storage, result, inlineIds, id, task));
+        storage.resources().cores().forEachBlocking(first, first.size(), Runnable::run);
         Change stored =
                 new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
         try {
