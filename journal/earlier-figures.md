@@ -315,3 +315,14 @@ The store holds about 300 bytes for each stored row, 30 more for each indexed co
 
 By arithmetic, 6 billion files in one table do not fit 20 GiB however many members there are: each keeps 16 GB of filters, or more with random paths, and 1 GB of bitmaps.
 Each also applies every commit. Use several tables, which have logs and sequencers of their own.
+
+## Release 0.4.0 at 6M files
+
+The main job on 6M files, for 40 s after 25 s of warm-up. These are ranges over three runs of `e59d900a`, which alternated with three of `70efe6d1`.
+
+| | Directory | …at 70efe6d1 | Distant store | …at 70efe6d1 |
+| --- | --- | --- | --- | --- |
+| Commits, p50 | 7.2 to 7.9 | 4.2 to 5.2 | 137 to 138 | 82 to 85 |
+| …p99 | 32 to 40 | 17 to 19 | 225 to 447 | 133 to 147 |
+| Small plans, worst class, p99 | 19 to 24 | 20 to 25 | 64 to 85 | 65 to 73 |
+| Merge of 200,000 files, s | 3.4 to 4.2 | 2.6 to 3.1 | 5.6 to 6.0 | 5.0 to 5.5 |
