@@ -196,7 +196,7 @@ class RoutesTest {
         }
         served.get(merge + "/tasks/3").problem(404, "not_found");
 
-        served.send("POST " + merge + "/commit", "").problem(400, "bad_request");
+        served.send("POST " + merge + "/commit", "").problem(409, "conflict");
         assertThat(served.send("POST " + merge + "/commit", "", "Idempotency-Key: whole")
                         .version())
                 .isEqualTo(2);

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.table.Model.Edit;
-import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,20 +77,10 @@ final class Merging {
     private boolean commit(Client analyst, Write write, int poll) {
         CommitOptions options = CommitOptions.NONE.withIdempotencyKey(poll == 0 ? null : "try-" + poll);
         Write.Attempt attempt = write.newAttempt(truth.revealedVersion());
-        Optional<Long> version =
-                analyst.ask(table -> world.referee.write(attempt, () -> commit(table, write, options)));
+        Optional<Long> version = analyst.ask(
+                table -> world.referee.write(attempt, () -> table.merges().commit(write.merge.info.id(), options)));
         version.ifPresent(unused -> truth.count("merge committed"));
         return version.isPresent();
-    }
-
-    /** A keyless call that is passed on twice can meet its own refusal. That answer is held to a conflict's promises. */
-    private long commit(Table table, Write write, CommitOptions options) {
-        try {
-            return table.merges().commit(write.merge.info.id(), options);
-        } catch (LedgerlineException e) {
-            boolean needsKey = options.idempotencyKey() == null && e.detail().contains("has all its results");
-            throw needsKey ? LedgerlineException.conflict(e.detail(), truth.revealedVersion()) : e;
-        }
     }
 
     private void abandon(Client analyst, Write write) {

@@ -356,8 +356,7 @@ class OneOutcomeTest {
             }
             return delivery.arrive();
         };
-        ErrorCode code = repeatedElsewhere ? ErrorCode.BAD_REQUEST : ErrorCode.CONFLICT;
-        assertRefused(code, () -> follower.table().merges().commit(merge));
+        assertRefused(ErrorCode.CONFLICT, () -> follower.table().merges().commit(merge));
         follower.link = Cluster.Delivery::arrive;
         sequencer.handIn(merge, 0, Edit.add("merged", 1));
 
@@ -381,7 +380,7 @@ class OneOutcomeTest {
                 .as("the version after the copy of a refused commit")
                 .isEqualTo(2);
         assertThat(refusal).hasMessageContainingAll("has all its results", "with an Idempotency-Key");
-        assertRefused(ErrorCode.BAD_REQUEST, request);
+        assertRefused(ErrorCode.CONFLICT, request);
         assertThat(follower.table().merges().commit(merge, KEYED)).isEqualTo(3);
         assertThat(follower.table().merges().commit(merge)).isEqualTo(3);
     }

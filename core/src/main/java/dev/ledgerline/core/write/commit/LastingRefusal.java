@@ -228,9 +228,10 @@ final class LastingRefusal {
 
     private LedgerlineException repeated(Receipt earlier, TableState draft) {
         if (isKeylessMerge && hasAllResults && reasonOf(earlier).endsWith(WriteOutcome.UNFINISHED_MERGE)) {
-            return LedgerlineException.badRequest(
+            return LedgerlineException.conflict(
                     "The merge now has all its results, but a commit without a key was refused while one was missing,"
-                            + " and this may be a late copy of it. Nothing was written. Send it with an Idempotency-Key.");
+                            + " and this may be a late copy of it. Nothing was written. Send it with an Idempotency-Key.",
+                    draft.version());
         }
         ErrorCode code = earlier.refusal().cause().code();
         return new LedgerlineException(
