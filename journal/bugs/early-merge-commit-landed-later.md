@@ -10,7 +10,7 @@ between coordinators while the client's repeat was refused elsewhere.
 **Cause.** The rightful next try has the same bytes as a late copy, so the log did not keep that refusal.
 
 **Fix.** The log keeps it, like every other conflict of a merge. So once a commit without a key has been refused, that merge needs a key. A complete merge still commits without one, and a repeat needs none.
-Once the results are in, the refusal says so, and asks for a key. It stays a `conflict`. As a `bad_request` it would stop a polling program sooner, but the fault check failed on that: one request had two outcomes.
+Once the results are in, the refusal says so, and asks for a key. It stays a `conflict`. As a `bad_request` it would stop a polling program sooner, but the fault check failed on that, since a well-formed commit must not get it.
 
 **Rejected.**
 
