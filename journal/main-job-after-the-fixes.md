@@ -25,3 +25,21 @@ Run 1 was starved by the host, and says nothing about the release.
 - Plans and commits are no different, within this spread.
 - The three changes were timed together here. Twelve columns hide what the third mends.
 - A table of entries alone hides the look for a commit's files.
+
+## With slot copies, and a kill during the merge
+
+The same, with `--warm-up 75s --duration 60s --fault kill:sequencer@99-125`. Each commit wrote its own table, so `e308ee8e` stores [copies](slot-copies.md), with a budget of 60 twins a second.
+All 14,155 answers of each run were right.
+
+| Run | Commit | Small plans: worst p99; slowest | Commits: p50; p99; slowest | Merge, s: all; plan; commit | Longest pause of commits, s | Within 200 and 80 ms again, s: commits; plans | Peak MiB | Waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `3f34d537` | 396; 1,024 | 141; 1,676; 2,339 | 18.8; 1.2; 9.2 | 1.1 | never; 6.6 | 889 | 128 |
+| 2 | `e308ee8e` | 245; 876 | 103; 621; 1,784 | 10.8; 1.3; 1.4 | 1.0 | 6.7; 0.7 | 909 | 47 |
+| 3 | `3f34d537` | 439; 1,001 | 140; 1,837; 2,656 | 17.2; 1.1; 7.3 | 1.0 | never; 2.5 | 929 | 470 |
+| 4 | `e308ee8e` | 169; 663 | 101; 455; 1,002 | 10.1; 1.0; 1.2 | 0.8 | 6.0; 1.4 | 903 | 2 |
+| 5 | `3f34d537` | 310; 900 | 137; 1,379; 2,097 | 15.6; 0.9; 7.4 | 0.8 | never; 2.8 | 911 | 3 |
+| 6 | `e308ee8e` | 239; 792 | 101; 542; 1,774 | 9.9; 0.9; 1.3 | 0.9 | 1.0; 0.7 | 905 | 4 |
+
+- The median commit falls from 139 to 101 ms. That is the copies' own gain, since `a8a22985` had left the median alone. It matches the calculation for a slot that mostly lacks its twin.
+- After the kill, the merge's commit takes 1.3 s in place of 7 to 9. The heir now has the removal records, and passes over the adds once.
+- The pause itself is the same, and PUTs rise by a tenth.

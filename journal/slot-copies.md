@@ -55,5 +55,5 @@ It has no processor time. Times are p50; p99 in ms, and the price is for these P
 
 Only the first choice can reach 85 ms. It leaves $90 of the $350 a month for all other requests, so tenures must make those few. The twin after the median buys only the tail, for half the saving.
 
-`StoreRequestsTest` counts the same requests for a commit as before, in two round trips in place of three. The whole job has not been timed with copies yet.
+`StoreRequestsTest` counts the same requests for a commit as before, in two round trips in place of three. In [the whole job](main-job-after-the-fixes.md#with-slot-copies-and-a-kill-during-the-merge), the median commit fell from 139 to 101 ms.
 The budget for twins was 60 a second, and 50 slots a second now want 100, so it is 120.
