@@ -39,7 +39,7 @@ public final class LockWaits {
                 + " s; the store may be slow. Try again.");
     }
 
-    private static boolean tryAwait(Lock lock, Duration patience) {
+    static boolean tryAwait(Lock lock, Duration patience) {
         try {
             return lock.tryLock(patience.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {

@@ -22,7 +22,7 @@ public interface Proposal {
     /** Does the slow work against a recent state, on the proposer's thread. */
     default void prepare(TableState recent) {}
 
-    /** Whether {@link #decide} would be quick. If not, {@link #prepare} gets another go, though not for ever. */
+    /** Whether {@link #decide} would be quick. If not, {@link #prepare} gets another go. A small proposal is decided in the end anyway. */
     default boolean isPreparedFor(TableState draft) {
         return true;
     }

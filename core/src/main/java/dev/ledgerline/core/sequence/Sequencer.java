@@ -32,6 +32,8 @@ public final class Sequencer {
 
     private static final int PREPARATIONS = 6;
 
+    private static final int PREPARATIONS_IF_LARGE = 16;
+
     private static final int WORTH_A_SLOT = 48;
 
     private final Log log;
@@ -41,6 +43,7 @@ public final class Sequencer {
     private final Entry.Fence fence;
     private final Transitions transitions;
     private final Platform platform;
+    private final LayoutHold layout;
     private final RecentSlots recent = new RecentSlots();
 
     // Guarded by this, which is never held across a call to the store or to a proposal.
@@ -69,6 +72,7 @@ public final class Sequencer {
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
+        this.layout = new LayoutHold(platform);
         this.pipeline = new Pipeline(head, log.milestones(), platform, recent, start, this::end);
     }
 
@@ -96,14 +100,37 @@ public final class Sequencer {
 
     /** Like {@link #submit}, but leaves the wait to the caller. */
     public Pending<Proposal> begin(Proposal proposal) {
-        Ticket first = enqueue(proposal, 1);
+        Ticket first = prepare(proposal, 1);
         return new Pending<>(first.smooth, () -> {
             Ticket ticket = first;
             for (int attempt = 2; !await(ticket); attempt++) {
-                ticket = enqueue(proposal, attempt);
+                ticket = prepare(proposal, attempt);
             }
             return proposal;
         });
+    }
+
+    /**
+     * Like {@link #submit}, for a proposal that would hold all others up if it were decided unprepared, so that it never
+     * is. After its first preparation it {@linkplain LayoutHold holds the layout} until it is in.
+     */
+    public void submitLarge(Proposal proposal) {
+        proposal.prepare(head.peek());
+        layout.during(() -> {
+            // A try may empty the pipeline, so none is made that is bound to fail.
+            for (int attempt = 2; !(proposal.isPreparedFor(head.peek()) && await(enqueue(proposal, true))); attempt++) {
+                if (attempt > PREPARATIONS_IF_LARGE) {
+                    throw LedgerlineException.busy(
+                            "Other writes kept overtaking this large commit. Nothing was written. Try again.");
+                }
+                proposal.prepare(head.peek());
+            }
+        });
+    }
+
+    /** For a compaction, before it is submitted. Waits for the large commits that are catching up now. */
+    public void awaitLargeCommits() {
+        layout.pass();
     }
 
     /**
@@ -147,9 +174,13 @@ public final class Sequencer {
         return pipeline.hasBeenWritingFor(period) && head.leads(head.peek());
     }
 
-    private Ticket enqueue(Proposal proposal, int attempt) {
+    private Ticket prepare(Proposal proposal, int attempt) {
         proposal.prepare(head.peek());
-        Ticket ticket = new Ticket(proposal, attempt < PREPARATIONS);
+        return enqueue(proposal, attempt < PREPARATIONS);
+    }
+
+    private Ticket enqueue(Proposal proposal, boolean mayBounce) {
+        Ticket ticket = new Ticket(proposal, mayBounce);
         synchronized (this) {
             if (proposal.isUpkeep()) {
                 queue.addFirst(ticket);

@@ -252,6 +252,9 @@ public final class Compactor {
         RunId damaged = null;
         try {
             List<Relayout> done = job.work().get();
+            if (job.mergesFiles() || job.kind() == Kind.REMOVALS) {
+                table.sequencer().awaitLargeCommits();
+            }
             previews(Size.SMALL).showDuring(done, () -> Adoption.submit(table, done, state -> true));
         } catch (CorruptException e) {
             damaged = RunId.ofObject(e.objectName());

@@ -47,6 +47,9 @@ public final class Committer {
     /** A large commit may take a little longer in its turn, since each new run costs it more, and each try empties the pipeline. */
     private static final int PATHS_PER_QUICK_PROBE = 2;
 
+    /** A large commit that small ones have outrun so often holds them back too, for as long as it takes to catch up. */
+    private static final int PREPARATIONS_BESIDE_OTHERS = 8;
+
     private static final int FEW_PATHS = 256;
 
     /** The rows that fewer paths can find take less than a request's buffers. */
@@ -132,6 +135,7 @@ public final class Committer {
         private RequiredFiles.@Nullable Look look;
         private boolean isCovered;
         private boolean holdsItsFiles;
+        private int preparations;
         private long longestComparisonNanos;
 
         Attempt(CommitRequest request, @Nullable ReadCheck readCheck) {
@@ -155,7 +159,9 @@ public final class Committer {
         }
 
         Pending<CommitResult> begin() {
-            Pending<?> decided = table.sequencer().begin(this);
+            Pending<?> decided = isLarge()
+                    ? Pending.blocking(this::submitLarge)
+                    : table.sequencer().begin(this);
             // What the sender does about a refusal may block.
             return new Pending<>(decided.smooth().thenApply(smooth -> smooth && !outcome.isRefusal()), () -> {
                 try {
@@ -165,6 +171,11 @@ public final class Committer {
                 }
                 return outcome.answer();
             });
+        }
+
+        private Proposal submitLarge() {
+            table.sequencer().submitLarge(this);
+            return this;
         }
 
         @Override
@@ -190,6 +201,10 @@ public final class Committer {
             }
             outcome.noteNewIn(recent);
             checkpointer.relieve(inlineBytes);
+            preparations++;
+            if (holdsAllFiles()) {
+                closeGate();
+            }
             lookForFiles(recent);
             TableState state = resolution.paths() <= FEW_PATHS
                     ? table.storage().resources().cores().inTurn(this::lookUp)
@@ -221,7 +236,9 @@ public final class Committer {
             replacements.judge(state, readCheck);
             longestComparisonNanos =
                     Math.max(longestComparisonNanos, table.storage().platform().nanoTime() - startNanos);
-            gate.pass();
+            if (!holdsAllFiles()) {
+                gate.pass();
+            }
             outcome.notePrepared();
         }
 
@@ -237,12 +254,23 @@ public final class Committer {
         private void takeTurnAtItsFiles(TableState state) {
             if (!replacements.isPreparedFor(state)) {
                 holdsItsFiles = true;
-                gate.close(this, Duration.ofSeconds(1).plusNanos(3 * longestComparisonNanos), change.adds());
-                // Those that have passed the gate already land first.
-                table.sequencer().submit(draft -> List.of());
+                closeGate();
             } else if (!holdsItsFiles && !resolution.killedIn(state.files()).isEmpty()) {
                 gate.pass(resolution);
             }
+        }
+
+        private boolean holdsAllFiles() {
+            return preparations > PREPARATIONS_BESIDE_OTHERS;
+        }
+
+        private void closeGate() {
+            gate.close(
+                    this,
+                    Duration.ofSeconds(1).plusNanos(3 * longestComparisonNanos),
+                    holdsAllFiles() ? null : change.adds());
+            // Those that have passed the gate already land first.
+            table.sequencer().submit(draft -> List.of());
         }
 
         private boolean hasReadOtherColumns(TableState state) {
@@ -284,12 +312,17 @@ public final class Committer {
             boolean quick = !checkpointer.isBehind(draft, inlineBytes)
                     && resolution.probesLeft(draft.files()) + revivals.probesLeft(draft)
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
-                    && ((vacuumed.isPreparedFor(draft) && spares.isPreparedFor(draft)) || isStale(draft))
-                    && singleUse.versionsBehind(draft) <= QUICK_VERSIONS
+                    && vacuumed.isPreparedFor(draft)
+                    && spares.isPreparedFor(draft)
+                    && (heldBack != null || hasFollowedLogTo(draft));
+            return quick || needsNoLookUp(draft);
+        }
+
+        private boolean hasFollowedLogTo(TableState draft) {
+            return singleUse.versionsBehind(draft) <= QUICK_VERSIONS
                     && (readCheck == null
                             || (readCheck.versionsBehind(draft) <= QUICK_VERSIONS && !readCheck.hasLongJoinLeft(draft)))
-                    && (isStale(draft) || replacements.isPreparedFor(draft));
-            return quick || outcome.isDecidedIn(draft) || request.write() instanceof Write.Objected;
+                    && replacements.isPreparedFor(draft);
         }
 
         @Override

@@ -1,0 +1,131 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.sequence.Proposal;
+import dev.ledgerline.core.sequence.Sequencer;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.table.Model.Edit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A large commit that the table overtakes while it is prepared. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LargeCommitRacesTest {
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster.Node node = cluster.start("sequencer");
+    private final List<Proposal> decided = new ArrayList<>();
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void itIsNeverDecidedUnprepared() {
+        node.append(1);
+        assertRefused(ErrorCode.BUSY, () -> sequencer().submitLarge(needing(Integer.MAX_VALUE, round -> {})));
+
+        assertThat(decided).isEmpty();
+        node.append(1);
+    }
+
+    @Test
+    void compactionsAndOtherLargeCommitsWaitForItWhileSmallCommitsAndCheckpointsGoOn() throws InterruptedException {
+        node.append(27);
+        Thread compaction = new Thread(node.ledger::compactDue);
+        Proposal second = needing(1, round -> {});
+        Thread other = new Thread(() -> sequencer().submitLarge(second));
+        long before = storedRuns();
+        Proposal first = needing(2, round -> {
+            if (round == 2) {
+                List.of(compaction, other).forEach(LargeCommitRacesTest::runUntilItWaits);
+                node.append(3);
+                assertThat(storedRuns()).isEqualTo(before + 1);
+            }
+        });
+
+        sequencer().submitLarge(first);
+        compaction.join();
+        other.join();
+
+        assertThat(decided).containsExactly(first, second);
+        assertThat(storedRuns()).isLessThan(before);
+        node.assertCurrent();
+    }
+
+    @Test
+    void oneWhoseReadHasExpiredIsToldSo() {
+        node.outliveRetention();
+
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> node.send(large(), CommitOptions.NONE.withReadVersion(1L)));
+    }
+
+    @Test
+    void oneWhoseRunsCleanupHasPassedIsToldSo() {
+        node.commit(large());
+        Change change = node.stored(large());
+        node.outliveRetention();
+        cluster.clock.advance(Duration.ofDays(2));
+        node.outliveRetention();
+
+        assertThatThrownBy(() -> node.table().commit(change, CommitOptions.NONE))
+                .hasMessageContaining("last cleanup");
+    }
+
+    private static Edit large() {
+        return new Edit(IntStream.range(0, 40_000).boxed().collect(Collectors.toMap(i -> "f" + i, i -> 1L)), Set.of());
+    }
+
+    private static void runUntilItWaits(Thread thread) {
+        thread.start();
+        while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    private Proposal needing(int preparations, IntConsumer duringEach) {
+        return new Proposal() {
+            private int done;
+
+            @Override
+            public void prepare(TableState recent) {
+                duringEach.accept(++done);
+            }
+
+            @Override
+            public boolean isPreparedFor(TableState draft) {
+                return done >= preparations;
+            }
+
+            @Override
+            public List<Entry> decide(TableState draft) {
+                decided.add(this);
+                return List.of();
+            }
+        };
+    }
+
+    private long storedRuns() {
+        return node.table().log().head().peek().files().storedRuns();
+    }
+
+    private Sequencer sequencer() {
+        return node.table().log().sequencer();
+    }
+}
