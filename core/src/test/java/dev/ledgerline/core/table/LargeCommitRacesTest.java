@@ -8,14 +8,19 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -70,6 +75,34 @@ class LargeCommitRacesTest {
     }
 
     @Test
+    void oneThatIsOutrunAgainAndAgainDoesNoLookUpInTheSerialStep() {
+        node.append(1);
+        Change change = node.stored(large());
+        Deque<Change> rivals = new ArrayDeque<>();
+        IntStream.range(0, 20).forEach(i -> rivals.add(node.stored(adding(5_000, "-" + i))));
+        List<StoreStep> inDraft = new ArrayList<>();
+        AtomicReference<RunRef> awaited = new AtomicReference<>(change.adds().get(0));
+        node.store.onEveryStep(step -> {
+            RunRef run = awaited.get();
+            if (run != null
+                    && isCalledFrom("PathSet")
+                    && step.name().contains(run.id().toString())) {
+                if (isCalledFrom("Draft")) {
+                    inDraft.add(step);
+                } else if (!rivals.isEmpty()) {
+                    Change rival = rivals.remove();
+                    awaited.set(null);
+                    node.table().commit(rival, CommitOptions.NONE);
+                    awaited.set(rival.adds().get(0));
+                }
+            }
+        });
+
+        assertThat(node.table().commit(change, CommitOptions.NONE)).isEqualTo(22);
+        assertThat(inDraft).isEmpty();
+    }
+
+    @Test
     void oneWhoseReadHasExpiredIsToldSo() {
         node.outliveRetention();
 
@@ -89,7 +122,17 @@ class LargeCommitRacesTest {
     }
 
     private static Edit large() {
-        return new Edit(IntStream.range(0, 40_000).boxed().collect(Collectors.toMap(i -> "f" + i, i -> 1L)), Set.of());
+        return adding(40_000, "");
+    }
+
+    private static Edit adding(int files, String suffix) {
+        return new Edit(
+                IntStream.range(0, files).boxed().collect(Collectors.toMap(i -> "f" + i + suffix, i -> 1L)), Set.of());
+    }
+
+    private static boolean isCalledFrom(String type) {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith("." + type)));
     }
 
     private static void runUntilItWaits(Thread thread) {
