@@ -121,6 +121,22 @@ class LargeCommitRacesTest {
                 .hasMessageContaining("last cleanup");
     }
 
+    @Test
+    void oneThatAddsAHeldPathIsToldSoThoughAnOlderTombstoneIsUnasked() {
+        cluster.store.repeatDeletesWithin(Duration.ofMinutes(40));
+        Cluster.Node remote = cluster.startRemote("");
+        for (String path : List.of("older", "f7")) {
+            cluster.clock.advance(Duration.ofHours(2));
+            remote.commit(Edit.add(path, 1));
+            remote.commit(Edit.remove(path));
+            cluster.clock.advance(Cluster.RETENTION.plusMinutes(1));
+            assertThat(remote.table().vacuum().run(false, any -> {}).files()).isOne();
+        }
+
+        assertRefused(ErrorCode.CONFLICT, () -> remote.send(large(), CommitOptions.NONE))
+                .hasMessageContaining("may land again");
+    }
+
     private static Edit large() {
         return adding(40_000, "");
     }

@@ -196,7 +196,7 @@ public final class Committer {
 
         @Override
         public void prepare(TableState recent) {
-            if (outcome.isDecidedIn(recent) || isStale(recent) || request.write() instanceof Write.Objected) {
+            if (needsNoLookUp(recent)) {
                 return;
             }
             outcome.noteNewIn(recent);
@@ -240,6 +240,10 @@ public final class Committer {
                 gate.pass();
             }
             outcome.notePrepared();
+        }
+
+        private boolean needsNoLookUp(TableState state) {
+            return outcome.isDecidedIn(state) || isStale(state) || request.write() instanceof Write.Objected;
         }
 
         /** Begins the look, once. */

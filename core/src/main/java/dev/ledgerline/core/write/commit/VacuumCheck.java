@@ -68,6 +68,8 @@ final class VacuumCheck {
             return objection;
         }
         List<Claim> held = held(state);
+        // Before any refusal, since a large commit is not decided until it is prepared.
+        ask(unasked(state, held));
         for (Claim tombstone : held) {
             if (adds.meets(List.of(tombstone.ref()))) {
                 return "The commit adds a path whose delete by vacuum may land again until "
@@ -75,7 +77,6 @@ final class VacuumCheck {
                         + ". Use a new name, or store the file after that time.";
             }
         }
-        ask(unasked(state, held));
         if (adds.meets(
                 refs(claims.stream().filter(claim -> !claim.isTombstone()).toList()))) {
             return "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.";
