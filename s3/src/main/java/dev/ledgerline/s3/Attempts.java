@@ -49,6 +49,11 @@ final class Attempts {
      */
     private static final Semaphore TURNS_TO_REPEAT = new Semaphore(2, true);
 
+    private static final Duration THROTTLED_FOR = Duration.ofSeconds(1);
+
+    /** When any request of this process last met a SlowDown. */
+    private static volatile @Nullable Long slowedDownNanos;
+
     private final String action;
     private final String location;
     private final Platform platform;
@@ -167,6 +172,15 @@ final class Attempts {
         return failure instanceof S3Exception refusal && Bucket.hasCode(refusal, "SlowDown");
     }
 
+    static boolean wasJustSlowedDown() {
+        Long last = slowedDownNanos;
+        return last != null && Platform.system().nanoTime() - last < THROTTLED_FOR.toNanos();
+    }
+
+    private static void noteSlowDown() {
+        slowedDownNanos = Platform.system().nanoTime();
+    }
+
     private static boolean isThrottling(RuntimeException failure) {
         return failure instanceof S3Exception refusal
                 && (refusal.statusCode() == 503
@@ -197,7 +211,10 @@ final class Attempts {
         if (isThrottled) {
             whenThrottled.run();
         }
-        slowDowns += isSlowDown(failure) ? 1 : 0;
+        if (isSlowDown(failure)) {
+            slowDowns++;
+            noteSlowDown();
+        }
         throttled += isThrottled ? 1 : 0;
         failures += isThrottled ? 0 : 1;
         timeouts += timedOut ? 1 : 0;

@@ -111,6 +111,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public boolean isThrottled() {
+        return Attempts.wasJustSlowedDown();
+    }
+
+    @Override
     public boolean isRemote() {
         return true;
     }

@@ -103,6 +103,15 @@ class S3FaultTest {
     }
 
     @Test
+    void aSlowDownShowsInEveryFolderOfTheStore() {
+        relay.script(error(503, "SlowDown"));
+
+        store.create("slot", text("mine"));
+
+        assertThat(store.under("other").isThrottled()).isTrue();
+    }
+
+    @Test
     void aWriteCarriesItsChecksumAndIsRepeatedIfThatDoesNotMatch() {
         relay.script(error(400, "BadDigest"));
 

@@ -138,9 +138,14 @@ final class Failover {
 
     static void requireMissed(Peers peers, String table, Motion motion) {
         String address = motion.sequencer().address();
-        if (peers.suspicion(address) < SECONDING_SUSPICION && peers.answersPromptly(address, table)) {
+        if (peers.suspicion(address) < SECONDING_SUSPICION && isHeard(peers.promptHealth(address, table))) {
             throw LedgerlineException.busy("The sequencer still answers this coordinator.");
         }
+    }
+
+    /** Whoever misses a sequencer that is merely stuck has not shown that it would do better. */
+    private static boolean isHeard(Health health) {
+        return health == Health.SOUND || health == Health.STUCK;
     }
 
     private boolean isInOffice(Entry.Fence sequencer) {
@@ -192,7 +197,7 @@ final class Failover {
         return addresses.stream()
                 .filter(address -> !address.equals(peers.self()) && peers.suspicion(address) < 1)
                 .limit(MOST_ASKED)
-                .filter(address -> peers.answersPromptly(address, table.name()))
+                .filter(address -> peers.promptHealth(address, table.name()) == Health.SOUND)
                 .findFirst()
                 .orElse(null);
     }

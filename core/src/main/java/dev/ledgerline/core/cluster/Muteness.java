@@ -57,7 +57,7 @@ final class Muteness {
         Stream<String> others = Witnesses.of(table.storage(), own).stream()
                 .filter(address -> !address.equals(complainer) && !address.equals(peers.self()));
         boolean isHeard = Stream.concat(Stream.of(complainer, complainer), others)
-                .anyMatch(address -> peers.answersPromptly(address, table.name()) || peers.hasJustReplied(address));
+                .anyMatch(address -> peers.promptHealth(address, table.name()) == Health.SOUND || peers.hasJustReplied(address));
         // One that was deposed unawares has nothing to give up, and may be the next to be needed.
         if (!isHeard && table.head().look().isSequencedBy(own.term())) {
             LOG.warn("Giving {} up: {} reaches this coordinator, which reaches no other.", table.name(), complainer);

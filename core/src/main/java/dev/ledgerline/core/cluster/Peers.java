@@ -1,5 +1,6 @@
 package dev.ledgerline.core.cluster;
 
+import java.util.function.Predicate;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.runtime.Pending;
@@ -39,6 +40,11 @@ public interface Peers {
      */
     Pending<byte[]> call(String address, String table, byte[] request);
 
+    /** The same, but also ends when {@code givesUp}, which must not block, says so of what a ping has shown. */
+    default Pending<byte[]> call(String address, String table, byte[] request, Predicate<Health> givesUp) {
+        return call(address, table, request);
+    }
+
     /** Like {@link #call}, but does not wait, and the request may be lost. */
     default void tell(String address, String table, byte[] request) {}
 
@@ -65,13 +71,13 @@ public interface Peers {
     /** Whether the peer answers, and says that it {@link Ledger#canRead}. */
     boolean isAlive(String address);
 
-    /** Whether it is alive, and does not name the table among its {@link Ledger#stuckTables}. */
-    default boolean canSequence(String address, String table) {
-        return isAlive(address);
+    /** Asks the peer, and gives it up to a second. */
+    default Health health(String address, String table) {
+        return isAlive(address) ? Health.SOUND : Health.SILENT;
     }
 
-    /** The same for a new question, which waits only a moment: a last chance for a peer that has been silent. */
-    default boolean answersPromptly(String address, String table) {
-        return canSequence(address, table);
+    /** The same, but waits only a moment: a last chance for a peer that has been silent. */
+    default Health promptHealth(String address, String table) {
+        return health(address, table);
     }
 }

@@ -42,6 +42,7 @@ public final class Router {
     private final CurrentLeader currentLeader;
     private final Recovery recovery;
     private final Muteness muteness;
+    private final Challenge challenge;
     private final Failover failover;
     private final Succession succession;
     private final SequencerHealth health = new SequencerHealth();
@@ -66,6 +67,7 @@ public final class Router {
             TableLog table,
             Peers peers,
             Members members,
+            StoreProbe probe,
             StoreProof proof,
             CurrentLeader currentLeader,
             Recovery recovery) {
@@ -78,6 +80,7 @@ public final class Router {
         this.currentLeader = currentLeader;
         this.recovery = recovery;
         this.muteness = new Muteness(table, peers);
+        this.challenge = new Challenge(table, probe);
         this.failover = new Failover(table, peers, members, proof, health, new MotionLine());
         head.outlastTermsWith(failover::outlast);
         this.succession = new Succession(
@@ -85,6 +88,7 @@ public final class Router {
                 peers,
                 health,
                 muteness,
+                challenge,
                 failover::missesAll,
                 silent -> peers.tell(silent.address(), table.name(), seal(silent, null, null, peers.self())));
     }
@@ -128,10 +132,14 @@ public final class Router {
 
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated) {
         byte[] sealed = seal(sequencer, request, stated, null);
-        Pending<Reply> reply = Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed))
+        Pending<Reply> reply = Pending.begin(() -> call(sequencer.address(), sealed))
                 .map(message -> replyOf(sequencer.address(), message));
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
+    }
+
+    private Pending<byte[]> call(String address, byte[] message) {
+        return peers.call(address, table.name(), message, shown -> challenge.givesUp(address, shown));
     }
 
     private byte[] seal(
@@ -258,6 +266,14 @@ public final class Router {
                 .recovering(CorruptException.class, damage -> recovery.around(() -> request.answer(leader)));
     }
 
+    boolean keeps(Entry.Fence sequencer) {
+        return succession.keeps(sequencer);
+    }
+
+    void noteTerm() {
+        challenge.noteTerm();
+    }
+
     SequencerHealth health() {
         return health;
     }
@@ -279,7 +295,7 @@ public final class Router {
         public long call(String address, Failover.Motion motion) {
             return replyOf(
                             address,
-                            peers.call(address, table.name(), seal(motion)).finish())
+                            Router.this.call(address, seal(motion)).finish())
                     .valueOrThrow()
                     .number();
         }
@@ -388,6 +404,7 @@ public final class Router {
 
         private Request.Answer answerFrom(Pending<Reply> pending, Entry.Fence sequencer, long startNanos) {
             String problem;
+            boolean isKept = false;
             try {
                 Reply reply = pending.finish();
                 if (reply.disowned()) {
@@ -395,9 +412,11 @@ public final class Router {
                     throw new NotSequencerException();
                 } else if (!reply.isStoreTrouble()) {
                     health.heard(sequencer);
+                    challenge.noteSuccess(sequencer.address());
                     return reaching(reply.position(), reply.valueOrThrow());
                 }
                 problem = reply.detail();
+                isKept = head.peek().isSequencedBy(sequencer.term()) && succession.keepsAfterFailure(sequencer);
             } catch (PeerRefusalException e) {
                 if (!deposeIfQuiet(sequencer, startNanos)) {
                     throw e;
@@ -409,7 +428,7 @@ public final class Router {
             }
             unansweredNanos = Objects.requireNonNullElse(unansweredNanos, startNanos);
             // Behind a fence, the copy that it may hold can do nothing more, and sending another is safe.
-            throw failover.outlast(sequencer) || succession.depose(sequencer, startNanos)
+            throw failover.outlast(sequencer) || (!isKept && succession.depose(sequencer, startNanos))
                     ? new NotSequencerException()
                     : outcomeUnknown(problem);
         }

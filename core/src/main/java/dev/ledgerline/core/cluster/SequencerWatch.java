@@ -20,7 +20,6 @@ public final class SequencerWatch {
     /** One that was never reached may be working behind a partition, and would only take the table back. */
     private static final Duration STRANGERS_GRACE = Duration.ofMinutes(5);
 
-    private final String name;
     private final Storage storage;
     private final Head head;
     private final Platform platform;
@@ -36,7 +35,6 @@ public final class SequencerWatch {
     private long lookedNanos;
 
     public SequencerWatch(TableLog table, Router router, Peers peers) {
-        this.name = table.name();
         this.storage = table.storage();
         this.head = table.head();
         this.platform = table.storage().platform();
@@ -46,6 +44,7 @@ public final class SequencerWatch {
     }
 
     public void look() {
+        router.noteTerm();
         TableState state = head.peek();
         if (peers.self().isEmpty() || state.identity() == null || head.leads(state) || !isTimeToLook(state)) {
             return;
@@ -61,7 +60,7 @@ public final class SequencerWatch {
             watchedSinceNanos = platform.nanoTime();
         }
         long askedNanos = platform.nanoTime();
-        if (!sequencer.address().isEmpty() && peers.canSequence(sequencer.address(), name)) {
+        if (!sequencer.address().isEmpty() && router.keeps(sequencer)) {
             router.health().heard(sequencer);
             if (!sequencer.equals(witnessed)) {
                 Witnesses.join(storage, sequencer, peers.self());

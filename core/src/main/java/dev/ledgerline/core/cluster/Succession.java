@@ -47,6 +47,7 @@ final class Succession {
     private final Peers peers;
     private final SequencerHealth health;
     private final Muteness muteness;
+    private final Challenge challenge;
     private final BooleanSupplier missesAll;
     private final Consumer<Entry.Fence> complain;
     private final Lock trying;
@@ -61,6 +62,7 @@ final class Succession {
             Peers peers,
             SequencerHealth health,
             Muteness muteness,
+            Challenge challenge,
             BooleanSupplier missesAll,
             Consumer<Entry.Fence> complain) {
         this.table = table;
@@ -69,6 +71,7 @@ final class Succession {
         this.peers = peers;
         this.health = health;
         this.muteness = muteness;
+        this.challenge = challenge;
         this.missesAll = missesAll;
         this.complain = complain;
         this.trying = platform.newLock();
@@ -300,7 +303,7 @@ final class Succession {
     }
 
     private boolean isBack(Entry.Fence silent) {
-        boolean answers = answersPromptly(silent.address());
+        boolean answers = keepsPromptly(silent);
         if (answers) {
             health.heard(silent);
         }
@@ -309,12 +312,27 @@ final class Succession {
 
     /** Another write is probably deposing it this moment, so the long wait for a ping comes last. */
     boolean isAliveAfterAll(Entry.Fence silent) {
-        return answersPromptly(silent.address())
-                || (lookIn(silent) != null && peers.canSequence(silent.address(), table.name()));
+        return keepsPromptly(silent) || (lookIn(silent) != null && keeps(silent));
+    }
+
+    /** Whether it answers a ping, and any trouble that it reports would be this process's too. */
+    boolean keeps(Entry.Fence sequencer) {
+        return !challenge.awaitVerdict(sequencer.address(), peers.health(sequencer.address(), table.name()));
+    }
+
+    private boolean keepsPromptly(Entry.Fence sequencer) {
+        return !challenge.awaitVerdict(sequencer.address(), peers.promptHealth(sequencer.address(), table.name()));
+    }
+
+    /** The same for a sequencer that has replied that the store failed a request. */
+    boolean keepsAfterFailure(Entry.Fence sequencer) {
+        challenge.noteFailure(sequencer.address());
+        boolean isStoreless = peers.promptHealth(sequencer.address(), table.name()) == Health.STORELESS;
+        return !challenge.awaitVerdict(sequencer.address(), isStoreless ? Health.STORELESS : Health.STUCK);
     }
 
     private boolean answersPromptly(String address) {
-        return peers.answersPromptly(address, table.name());
+        return peers.promptHealth(address, table.name()) == Health.SOUND;
     }
 
     /** A process that reaches nobody must assume that the fault is its own. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.proof;
 
+import java.nio.ByteBuffer;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.snapshot.Storage;
@@ -37,6 +38,13 @@ public final class Witnesses {
     /** The name of the {@linkplain StoreProof proof} that one process leaves for a term's sequencer. */
     static String proofOf(long term, long process) {
         return stem(term) + "." + HexFormat.of().toHexDigits(process);
+    }
+
+    /** Writes and reads an object that means nothing, and goes when the term's witnesses do. */
+    public static void probe(Storage storage, long term, long process) {
+        String name = proofOf(term, process) + ".probe";
+        storage.store().put(name, ByteBuffer.wrap(Envelope.WITNESS.seal("")));
+        storage.store().size(name);
     }
 
     public static void keepOnly(Storage storage, Entry.Fence sequencer) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -72,13 +73,14 @@ public final class Ledger implements AutoCloseable {
         this.resources = resources;
         this.planner = new Planner(resources);
         this.members = new Members(root, resources.platform(), peers::self, peers::greet);
+        StoreProbe probe = new StoreProbe(resources.platform(), members.id());
         this.catalog = new Catalog(root, resources);
         this.clock = TableLog.newClock(root, resources);
         this.tables = new OpenTables(
                 resources,
                 catalog,
                 binding -> new OpenTable(
-                        root, binding, resources, clock, planner, peers, members, () -> maxTailBytes(binding.name())));
+                        root, binding, resources, clock, planner, peers, members, probe, () -> maxTailBytes(binding.name())));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());
@@ -90,7 +92,7 @@ public final class Ledger implements AutoCloseable {
         this.ballast = new BallastKeeper(root, resources.platform(), tables);
         this.peerRequests = new PeerRequests(tables, members, peers);
         this.resignation = new Resignation(resources, tables, new ChangeNotes(root));
-        this.contact = new StoreContact(root, resources.platform(), tables);
+        this.contact = new StoreContact(root, resources.platform(), tables, probe);
     }
 
     /**
@@ -272,7 +274,7 @@ public final class Ledger implements AutoCloseable {
         return !contact.isLost();
     }
 
-    /** The tables for which the store fails this process, so that a peer should take them over. Reads nothing. */
+    /** The tables for which the store fails this process, so that a peer may do better. Reads nothing. */
     public List<String> stuckTables() {
         return contact.stuckTables();
     }
@@ -370,6 +372,10 @@ public final class Ledger implements AutoCloseable {
 
     void checkContact() {
         contact.check();
+    }
+
+    void probeStore() {
+        contact.probe();
     }
 
     int openCount() {

@@ -124,6 +124,7 @@ public final class Maintenance implements AutoCloseable {
             return false;
         });
         maintenance.loop("failover", Duration.ofMillis(100), () -> {
+            ledger.probeStore();
             maintenance.watchOrphans();
             return false;
         });

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
@@ -76,6 +77,7 @@ final class OpenTable {
             Planner planner,
             Peers peers,
             Members members,
+            StoreProbe probe,
             LongSupplier maxTailBytes) {
         this.table = TableLog.open(root, binding, resources, clock);
         if (peers.self().isEmpty()) {
@@ -89,7 +91,7 @@ final class OpenTable {
         this.packer = jobs.packer();
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs, findings));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
-        this.router = new Router(table, peers, members, proof, currentLeader, recovery);
+        this.router = new Router(table, peers, members, probe, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());

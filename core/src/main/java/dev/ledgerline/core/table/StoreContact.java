@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.runtime.IoClass;
@@ -9,12 +10,16 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Tells a store that this process has lost from one that fails only for some tables, by asking it about a name outside
- * all tables while any log is silent. Only timing depends on it. Thread-safe.
+ * What this process says of itself in answer to a ping. While a log waits, it asks the store for a name outside all
+ * tables, and tries a small write. So it tells a store that it has lost from one that fails for some tables, and both from
+ * its own backlog. A store that asks it to slow down is not lost either. Only timing depends on it. Thread-safe.
  */
 final class StoreContact {
     private static final Duration SILENCE = Duration.ofSeconds(1);
     private static final Duration ASK_AFTER = Duration.ofMillis(250);
+
+    /** A log that waits this long is reported though the store serves other requests. */
+    private static final Duration LONGEST_EXCUSE = Duration.ofSeconds(5);
 
     /** The others have already waited for one sequencer, and can take the table themselves. */
     private static final Duration SLOW_TAKEOVER = Duration.ofMillis(400);
@@ -27,29 +32,32 @@ final class StoreContact {
     private final Store root;
     private final Platform platform;
     private final OpenTables tables;
+    private final StoreProbe probe;
     private volatile long answeredNanos;
     private volatile long regainedNanos;
 
-    StoreContact(Store root, Platform platform, OpenTables tables) {
+    StoreContact(Store root, Platform platform, OpenTables tables, StoreProbe probe) {
         this.root = root;
         this.platform = platform;
         this.tables = tables;
+        this.probe = probe;
         this.answeredNanos = platform.nanoTime() - TIME_TO_RECOVER.toNanos();
         this.regainedNanos = answeredNanos;
     }
 
     /** Reads nothing. */
     boolean isLost() {
-        return hasPassed(SILENCE, answeredNanos) && isAnyLogSilentFor(SILENCE);
+        return hasPassed(SILENCE, answeredNanos) && !isServed() && isAnyLogSilentFor(SILENCE);
     }
 
     /** The tables whose logs this process cannot read or write. Reads nothing. */
     List<String> stuckTables() {
         boolean isRecovering = !hasPassed(TIME_TO_RECOVER, regainedNanos);
+        Duration limit = isServed() ? LONGEST_EXCUSE : SILENCE;
         return tables.awake().stream()
-                .filter(table -> table.log().leadership().hasBeenStuckFor(SILENCE)
+                .filter(table -> table.log().leadership().hasBeenStuckFor(limit)
                         || table.log().takeover().hasBeenStuckFor(SLOW_TAKEOVER)
-                        || (!isRecovering && table.log().log().hasBeenSilentFor(SILENCE)))
+                        || (!isRecovering && table.log().log().hasBeenSilentFor(limit)))
                 .map(OpenTable::name)
                 .toList();
     }
@@ -60,6 +68,21 @@ final class StoreContact {
             regainedNanos = isLost() ? platform.nanoTime() : regainedNanos;
             answeredNanos = platform.nanoTime();
         }
+    }
+
+    /** Likewise. Does not wait. */
+    void probe() {
+        tables.awake().stream()
+                .map(OpenTable::log)
+                .filter(table -> table.leadership().hasBeenStuckFor(ASK_AFTER)
+                        || (table.log().hasBeenSilentFor(ASK_AFTER)
+                                && table.head().leads(table.head().peek())))
+                .findFirst()
+                .ifPresent(table -> probe.measure(table, true));
+    }
+
+    private boolean isServed() {
+        return probe.hasSucceededWithin(SILENCE) || root.isThrottled();
     }
 
     /** A log counts as silent until it answers again, and nothing else may ask an idle one for minutes. */
@@ -79,7 +102,7 @@ final class StoreContact {
     }
 
     private boolean isAnyLogSilentFor(Duration period) {
-        return tables.awake().stream().anyMatch(table -> table.log().log().hasBeenSilentFor(period));
+        return tables.awake().stream().map(OpenTable::log).anyMatch(table -> table.log().hasBeenSilentFor(period) || table.leadership().hasBeenStuckFor(period));
     }
 
     private boolean hasPassed(Duration period, long sinceNanos) {

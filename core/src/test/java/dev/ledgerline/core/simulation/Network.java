@@ -1,5 +1,6 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cache.Owners;
 import dev.ledgerline.core.cache.Stores;
@@ -181,9 +182,15 @@ final class Network {
             }
 
             @Override
-            public boolean canSequence(String address, String table) {
+            public Health health(String address, String table) {
                 scheduler.await(world.faults.latency(false), "ping");
-                return answers(machine, coordinators.get(address), sequencing(table));
+                Coordinator to = coordinators.get(address);
+                if (!answers(machine, to, ledger -> true)) {
+                    return Health.SILENT;
+                } else if (!to.ledger.canRead()) {
+                    return Health.STORELESS;
+                }
+                return to.ledger.stuckTables().contains(table) ? Health.STUCK : Health.SOUND;
             }
         };
     }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -222,6 +223,9 @@ final class Cluster implements AutoCloseable {
         /** The peers that reply to a ping, but only that their store fails. */
         final Set<String> stuck = new HashSet<>();
 
+        /** What peers say of themselves in answer to any ping. */
+        final Map<String, Health> reports = new HashMap<>();
+
         final Set<String> suspects = new HashSet<>();
 
         private final String address;
@@ -365,12 +369,17 @@ final class Cluster implements AutoCloseable {
         }
 
         @Override
-        public boolean answersPromptly(String peer, String table) {
+        public Health health(String peer, String table) {
+            return reports.getOrDefault(peer, hearsPings ? Health.SOUND : Health.SILENT);
+        }
+
+        @Override
+        public Health promptHealth(String peer, String table) {
             shortPings++;
             if (isMendedJustInTime) {
                 link = Delivery::arrive;
             }
-            return isMendedJustInTime || prompt.contains(peer);
+            return reports.getOrDefault(peer, isMendedJustInTime || prompt.contains(peer) ? Health.SOUND : Health.SILENT);
         }
     }
 }

@@ -1,5 +1,8 @@
 package dev.ledgerline.server.peer;
 
+import dev.ledgerline.core.cluster.Health;
+import java.util.function.Predicate;
+import dev.ledgerline.server.peer.FailureDetector.Answer;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
@@ -49,7 +52,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls other coordinators. A call has no time limit, since a large commit may rightly take long. It is given up when
  * the peer stops answering pings, which that peer does on its network threads however busy it is, or when its answers do
- * not name the call. Thread-safe.
+ * not name the call. Trouble that the peer reports ends a call only if the caller says so. Thread-safe.
  */
 public final class HttpPeers implements Peers, AutoCloseable {
     private static final int THREADS = 8;
@@ -58,8 +61,11 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** Below the listener's, so that a call is never sent on a connection that the peer is just closing. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Longer than a collection or one lost packet, and short enough for a takeover within three seconds. */
-    private static final Duration SILENCE = Duration.ofSeconds(1);
+    private static final Duration SILENCE = FailureDetector.SILENCE;
+    private static final Duration INTERVAL = FailureDetector.INTERVAL;
+
+    /** The verdict on a peer that reports trouble may come at any moment. */
+    private static final Duration VERDICTS_APART = Duration.ofMillis(100);
 
     private static final Duration SLOW_CALL = Duration.ofMillis(500);
 
@@ -71,9 +77,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
     private final String self;
     private final @Nullable Tokens tokens;
     private final HttpClient http = new HttpClient();
-    private final FailureDetector detector = new FailureDetector(System::nanoTime);
-    private final Pings pings = new Pings(http, SILENCE, this::heard);
-    private final Pings lastChances = new Pings(http, Pings.INTERVAL, this::heard);
+    private final FailureDetector detector = new FailureDetector(System::nanoTime, new Pings(http));
 
     /** @param callers how many threads may call at once */
     public HttpPeers(String self, @Nullable Tokens tokens, @Nullable SSLContext tls, int callers) {
@@ -103,6 +107,12 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     @Override
     public Pending<byte[]> call(String address, String table, byte[] message) {
+        return call(address, table, message, health -> false);
+    }
+
+    @Override
+    public Pending<byte[]> call(String address, String table, byte[] message, Predicate<Health> givesUp) {
+        Predicate<Answer> isLost = answer -> answer.process() == Health.SILENT || givesUp.test(answer.healthFor(table));
         String id = Long.toHexString(ThreadLocalRandom.current().nextLong());
         Request request = newRequest(address, table, "")
                 .method(HttpMethod.POST)
@@ -115,23 +125,24 @@ public final class HttpPeers implements Peers, AutoCloseable {
         watch(address, id, request, reply, LOST_AFTER, startNanos);
         CompletableFuture<Boolean> smooth =
                 reply.handle((response, failure) -> failure == null && response.getStatus() == 200);
-        watchPeer(address, table, smooth, SLOW_CALL, startNanos);
-        return new Pending<>(smooth, () -> contentOf(address, await(address, table, request, reply, startNanos)));
+        watchPeer(address, table, isLost, smooth, SLOW_CALL, startNanos);
+        return new Pending<>(smooth, () -> contentOf(address, await(address, isLost, request, reply, startNanos)));
     }
 
     /** Asks for a thread only once the peer seems lost. Calls to one that is merely slow would leave none for new writes. */
     private void watchPeer(
-            String address, String table, CompletableFuture<Boolean> smooth, Duration after, long startNanos) {
+            String address, String table, Predicate<Answer> isLost, CompletableFuture<Boolean> smooth, Duration after, long startNanos) {
         Runnable look = () -> {
-            if (pings.hasFailedSince(address, startNanos)) {
+            if (detector.of(address).hasMissedPingSince(startNanos)) {
                 smooth.complete(false);
                 return;
             }
-            var unused = pings.answer(address).thenAccept(answer -> {
-                if (!answer.canSequence(table)) {
+            var unused = detector.of(address).ping().thenAccept(answer -> {
+                if (isLost.test(answer)) {
                     smooth.complete(false);
                 } else if (!smooth.isDone()) {
-                    watchPeer(address, table, smooth, Pings.INTERVAL, startNanos);
+                    Duration pause = answer.healthFor(table) == Health.SOUND ? INTERVAL : VERDICTS_APART;
+watchPeer(address, table, isLost, smooth, pause, startNanos);
                 }
             });
         };
@@ -143,11 +154,11 @@ public final class HttpPeers implements Peers, AutoCloseable {
     private void watch(
             String address, String id, Request request, CompletableFuture<?> reply, Duration after, long namedNanos) {
         Runnable look = () -> {
-            var unused = pings.answer(address).thenAccept(answer -> {
+            var unused = detector.of(address).ping().thenAccept(answer -> {
                 long nowNanos = System.nanoTime();
                 Pulse pulse = answer.pulse();
                 boolean mayBeAtIt =
-                        pulse == null ? answer.isAlive() : pulse.calls().contains(id);
+                        pulse == null ? answer.process() != Health.SILENT : pulse.calls().contains(id);
                 if (!mayBeAtIt && nowNanos - namedNanos > LOST_AFTER.toNanos()) {
                     abort(request, new IOException("the call or its reply was lost"));
                 } else if (!reply.isDone()) {
@@ -220,7 +231,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     /** A takeover has already waited for the peers that are silent, and its roll call must not begin that again. */
     private BooleanSupplier missesLastChance(String address) {
-        long endNanos = System.nanoTime() + Pings.INTERVAL.toNanos();
+        long endNanos = System.nanoTime() + INTERVAL.toNanos();
         return () -> System.nanoTime() - endNanos >= 0 && detector.of(address).isLongSilent();
     }
 
@@ -260,10 +271,6 @@ public final class HttpPeers implements Peers, AutoCloseable {
         return detector.of(address).suspicion();
     }
 
-    private void heard(String address) {
-        detector.of(address).heard();
-    }
-
     @Override
     public boolean hasJustReplied(String address) {
         return detector.of(address).wasJustHeard();
@@ -276,7 +283,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** Runs {@code then}, which must not block, if the peer {@link #isAlive}. Does not wait. */
     void ifAlive(String address, Runnable then) {
         start();
-        var unused = pings.answer(address).thenAccept(answer -> {
+        var unused = detector.of(address).ping().thenAccept(answer -> {
             if (answer.pulse() != null) {
                 then.run();
             }
@@ -284,11 +291,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
     }
 
     private Request newRequest(String address, String table, String rest) {
-        return heeded(address, authorized(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest))
-                .onResponseSuccess(response -> {
-                    pings.replied(address);
-                    lastChances.replied(address);
-                });
+        return heeded(address, authorized(address + PeerRoutes.TABLES + URIUtil.encodePath(table) + rest));
     }
 
     /** A request to a coordinator, with this one's token. */
@@ -305,32 +308,32 @@ public final class HttpPeers implements Peers, AutoCloseable {
     @Override
     public boolean isAlive(String address) {
         start();
-        return pings.answer(address).join().isAlive();
+        return detector.of(address).ping().join().process() == Health.SOUND;
     }
 
     @Override
-    public boolean canSequence(String address, String table) {
+    public Health health(String address, String table) {
         start();
-        return pings.answer(address).join().canSequence(table);
+        return detector.of(address).ping().join().healthFor(table);
     }
 
     @Override
-    public boolean answersPromptly(String address, String table) {
+    public Health promptHealth(String address, String table) {
         start();
-        return lastChances.answer(address).join().canSequence(table);
+        return detector.of(address).lastChance().join().healthFor(table);
     }
 
     private ContentResponse await(
-            String address, String table, Request request, CompletableFuture<ContentResponse> reply, long startNanos) {
+            String address, Predicate<Answer> isLost, Request request, CompletableFuture<ContentResponse> reply, long startNanos) {
         try (Trace.Span unused = Trace.enter(Phase.FORWARD)) {
             while (true) {
                 try {
                     // Hundreds of calls to a silent peer come here in turn, on a few threads.
-                    long waitMillis = pings.isSilentSince(address, startNanos) ? 0 : Pings.INTERVAL.toMillis();
+                    long waitMillis = detector.of(address).isSilentSince(startNanos) ? 0 : INTERVAL.toMillis();
                     return reply.get(waitMillis, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     // A new ping would take its whole time again, while the table has long had another sequencer.
-                    if ((pings.hasFailedSince(address, startNanos) || !isAliveOrAnswers(address, table, reply))
+                    if ((detector.of(address).hasMissedPingSince(startNanos) || !isAliveOrAnswers(address, isLost, reply))
                             && !reply.isDone()) {
                         throw abandon(
                                 address,
@@ -347,9 +350,9 @@ public final class HttpPeers implements Peers, AutoCloseable {
         }
     }
 
-    private boolean isAliveOrAnswers(String address, String table, CompletableFuture<ContentResponse> reply) {
-        return pings.answer(address)
-                .thenApply(answer -> answer.canSequence(table))
+    private boolean isAliveOrAnswers(String address, Predicate<Answer> isLost, CompletableFuture<ContentResponse> reply) {
+        return detector.of(address).ping()
+                .thenApply(answer -> !isLost.test(answer))
                 .applyToEither(reply.handle((content, failure) -> true), alive -> alive)
                 .join();
     }

@@ -2,11 +2,14 @@ package dev.ledgerline.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
     private long nowMillis;
-    private final FailureDetector.Peer peer = new FailureDetector(() -> nowMillis * 1_000_000).of("a");
+    private final FailureDetector detector =
+            new FailureDetector(() -> nowMillis * 1_000_000, (address, patience) -> new CompletableFuture<>());
+    private final FailureDetector.Peer peer = detector.of("a");
 
     @Test
     void aNewPeerGetsLongerThanASteadyOne() {
@@ -31,6 +34,22 @@ class FailureDetectorTest {
         peer.refusedConnection();
         assertThat(isSuspectedAfter(0)).isTrue();
         assertThat(peer.suspicion()).isZero();
+    }
+
+    @Test
+    void anothersPauseEarnsItPatienceButAnothersOutageDoesNot() {
+        FailureDetector.Peer other = detector.of("b");
+        nowMillis += 60_000;
+        other.asked();
+        nowMillis += 500;
+        other.heard();
+        assertThat(isSuspectedAfter(500)).isFalse();
+
+        nowMillis += 60_000;
+        other.asked();
+        nowMillis += 5_000;
+        other.heard();
+        assertThat(isSuspectedAfter(300)).isTrue();
     }
 
     private boolean isSuspectedAfter(long silentMillis) {

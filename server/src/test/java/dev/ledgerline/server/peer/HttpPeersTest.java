@@ -3,6 +3,9 @@ package dev.ledgerline.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.cluster.Health;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
@@ -90,13 +93,13 @@ class HttpPeersTest {
     }
 
     @Test
-    void aCallAsksForAThreadOnceItsPeerIsStuck() {
+    void aCallAsksForAThreadOnceItsStuckPeerIsGivenUp() {
         Set<String> calls = ConcurrentHashMap.newKeySet();
         String address = serve(
                 ping -> ping.sendJson(200, Pulse.of(List.of("t"), calls)),
                 call -> calls.add(call.header(PeerRoutes.CALL_HEADER)));
 
-        assertThat(peers.call(address, "t", MESSAGE).smooth())
+        assertThat(peers.call(address, "t", MESSAGE, Health.STUCK::equals).smooth())
                 .succeedsWithin(Duration.ofSeconds(25))
                 .isEqualTo(false);
     }
@@ -123,10 +126,33 @@ class HttpPeersTest {
     void aPeerThatIsStuckOnOneTableStillSequencesOthers() {
         String address = serve(ping -> ping.sendJson(200, Pulse.of(List.of("sick"), Set.of())), neverAnswered -> {});
 
-        Served.await("it answers", () -> peers.canSequence(address, "good"));
-        assertThat(peers.canSequence(address, "sick")).isFalse();
-        assertThatThrownBy(() -> peers.call(address, "sick", MESSAGE).finish())
+        Served.await("it answers", () -> peers.health(address, "good") == Health.SOUND);
+        assertThat(peers.health(address, "sick")).isEqualTo(Health.STUCK);
+        assertThatThrownBy(() -> peers.call(address, "sick", MESSAGE, Health.STUCK::equals).finish())
                 .hasMessageContaining("its store fails for this table");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMereReportOfTroubleEndsNoCall(boolean hasStore) {
+        Map<String, Exchange> calls = new ConcurrentHashMap<>();
+        AtomicInteger pings = new AtomicInteger();
+        String address = serve(
+                ping -> {
+                    if (pings.incrementAndGet() == 6) {
+                        calls.values().forEach(call -> call.send(200, MediaTypes.BYTES, MESSAGE));
+                    }
+                    if (!hasStore) {
+                        refuse(ping);
+                    }
+                    ping.sendJson(200, Pulse.of(List.of("t"), calls.keySet()));
+                },
+                call -> call.body().readAll(100, body -> calls.put(call.header(PeerRoutes.CALL_HEADER), call)));
+
+        Pending<byte[]> call = peers.call(address, "t", MESSAGE);
+
+        assertThat(call.finish()).isEqualTo(MESSAGE);
+        assertThat(call.smooth()).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
     }
 
     @Test
@@ -154,7 +180,7 @@ class HttpPeersTest {
             for (Pending<byte[]> call : calls) {
                 long startNanos = System.nanoTime();
                 assertThatThrownBy(call::finish).isInstanceOf(PeerUnreachableException.class);
-                atOnce += System.nanoTime() - startNanos < Pings.INTERVAL.toNanos() ? 1 : 0;
+                atOnce += System.nanoTime() - startNanos < FailureDetector.INTERVAL.toNanos() ? 1 : 0;
             }
 
             assertThat(atOnce).isGreaterThan(calls.size() / 2);
@@ -174,10 +200,10 @@ class HttpPeersTest {
             CompletableFuture<Void> awake = new CompletableFuture<>();
             // Timeouts run on this one thread.
             http.getScheduler().schedule(awake::join, Duration.ZERO);
-            var unused = new Pings(http, patience, heard -> {}).answer(address);
+            var unused = new Pings(http).ping(address, patience);
             assertThat(asked.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
 
-            awake.completeOnTimeout(null, patience.plus(Pings.INTERVAL).toMillis(), TimeUnit.MILLISECONDS)
+            awake.completeOnTimeout(null, patience.plus(FailureDetector.INTERVAL).toMillis(), TimeUnit.MILLISECONDS)
                     .join();
 
             Served.await("it pings again", () -> pingsSent.get() == 2);
@@ -187,9 +213,9 @@ class HttpPeersTest {
     }
 
     @Test
-    void aPeerThatSaysItCannotSequenceIsGivenUp() {
+    void aPeerThatSaysItCannotSequenceIsGivenUpIfTheCallerAgrees() {
         String address = serve(HttpPeersTest::refuse, neverAnswered -> {});
-        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE).finish())
+        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE, Health.STORELESS::equals).finish())
                 .isInstanceOf(PeerUnreachableException.class);
     }
 

@@ -67,6 +67,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public boolean isThrottled() {
+        return parent.isThrottled();
+    }
+
+    @Override
     public long size(String name) {
         return parent.size(prefix + name);
     }

@@ -51,6 +51,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public boolean isThrottled() {
+        return inner.isThrottled();
+    }
+
+    @Override
     public long size(String name) {
         return inner.size(name);
     }

@@ -90,6 +90,11 @@ public interface Store {
         return false;
     }
 
+    /** Whether the store has asked this process to slow down within the last second. Does no I/O. */
+    default boolean isThrottled() {
+        return false;
+    }
+
     /** An object's length, or -1 if there is none. Never answered from a cache. */
     long size(String name);
 

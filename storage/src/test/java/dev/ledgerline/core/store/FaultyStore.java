@@ -70,6 +70,8 @@ public final class FaultyStore implements Store {
     private volatile boolean remote;
     private volatile boolean showsOnlyDurable;
 
+    private volatile boolean isThrottled;
+
     public FaultyStore() {
         this(new MemoryStore());
     }
@@ -425,6 +427,16 @@ public final class FaultyStore implements Store {
     /** Though it is far away, it shows its objects before they are durable, as a file server may. */
     public void showObjectsEarly() {
         showsOnlyDurable = false;
+    }
+
+    /** Has this process believe that the store asks it to slow down. */
+    public void throttle() {
+        isThrottled = true;
+    }
+
+    @Override
+    public boolean isThrottled() {
+        return isThrottled;
     }
 
     @Override
