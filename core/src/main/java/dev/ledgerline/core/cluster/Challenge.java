@@ -4,138 +4,102 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Decides whether to give up a peer that answers, but reports trouble with the store. Its successor would start cold on
- * the same store, so this process must first show that the store serves it three times as fast. A sequencer that is only
- * {@linkplain Health#STUCK stuck} also gets twice the time for each term of the last minute. Only timing depends on it.
- * Thread-safe.
+ * Turns what a ping shows into a verdict. A peer that answers, but reports trouble with the store, would be followed by a
+ * cold one on the same store. So it is given up only once the store has served this process three times as fast. Only
+ * timing depends on it. Thread-safe.
  */
 final class Challenge {
-    /** A peer has waited about this long for the store before it says so. */
-    private static final Duration REPORTED_AFTER = Duration.ofSeconds(1);
-
     private static final int TIMES_FASTER = 3;
-    private static final Duration QUICK = REPORTED_AFTER.dividedBy(TIMES_FASTER);
+    private static final Duration QUICK = SequencerState.REPORTED_AFTER.dividedBy(TIMES_FASTER);
     private static final Duration LOOKS_APART = Duration.ofMillis(10);
-
-    /** Reports that lie further apart are of different troubles. */
-    private static final Duration FORGOTTEN_AFTER = Duration.ofMillis(2500);
-
-    private static final Duration RECENT = Duration.ofMinutes(1);
-    private static final int MOST_DOUBLINGS = 4;
 
     private final TableLog table;
     private final Platform platform;
+    private final Peers peers;
     private final StoreProbe probe;
-    private final Map<String, Trouble> troubles = new HashMap<>();
-    private final Deque<Long> termsNanos = new ArrayDeque<>();
-    private Entry.@Nullable Fence term;
+    private final SequencerState state;
 
-    private static final class Trouble {
-        final long sinceNanos;
-        long reportedNanos;
-        /** It has failed a request, which no ping can take back. */
-        boolean hasFailed;
-
-        boolean isUpheld;
-
-        Trouble(long sinceNanos) {
-            this.sinceNanos = sinceNanos;
-        }
-    }
-
-    Challenge(TableLog table, StoreProbe probe) {
+    Challenge(TableLog table, Peers peers, StoreProbe probe, SequencerState state) {
         this.table = table;
         this.platform = table.storage().platform();
+        this.peers = peers;
         this.probe = probe;
+        this.state = state;
     }
 
-    /** Whether to give the peer up, by what is known now. Does not wait. */
-    boolean givesUp(String address, Health health) {
+    /** Whether to give it up, by what is known now. Does not wait. */
+    boolean givesUp(Entry.Fence sequencer, Health health) {
         if (health == Health.SILENT) {
             return true;
         } else if (health == Health.SOUND) {
-            noteSound(address);
+            state.answeredAsSound(sequencer);
             return false;
         }
-        Trouble trouble = noteTrouble(address);
-        Duration waited = REPORTED_AFTER.plusNanos(platform.nanoTime() - trouble.sinceNanos);
-        boolean isDue = health == Health.STORELESS
-                || (waited.compareTo(patienceWith(address)) >= 0
-                        && !table.storage().store().isThrottled());
-        Duration own = isDue ? probe.measure(table, health == Health.STORELESS) : null;
-        synchronized (this) {
-            trouble.isUpheld |= own != null && own.multipliedBy(TIMES_FASTER).compareTo(waited) <= 0;
-            return trouble.isUpheld;
+        Duration waited = state.reportedTrouble(sequencer, false);
+        // One that is cut off must be replaced in time, however many were before it.
+        if ((health == Health.STORELESS || waited.compareTo(state.patience()) >= 0) && isFaster(health, waited)) {
+            state.outdone(sequencer);
         }
+        return state.isOutdone(sequencer);
     }
 
-    /** The same, but waits for a probe that may yet turn out quick. */
-    boolean awaitVerdict(String address, Health health) {
-        boolean givesUp = givesUp(address, health);
-        for (boolean isProbing = health != Health.SOUND; isProbing && !givesUp; ) {
+    /** The same for an heir that is asked from now on. It has no term to lose, and so gets no more patience. */
+    Predicate<Health> ofHeir() {
+        long askedNanos = platform.nanoTime();
+        return health -> {
+            Duration waited = Collections.max(
+                    List.of(SequencerState.REPORTED_AFTER, Duration.ofNanos(platform.nanoTime() - askedNanos)));
+            return health == Health.SILENT || (health != Health.SOUND && isFaster(health, waited));
+        };
+    }
+
+    /** Whether it answers a ping, and any trouble that it reports would be this process's too. */
+    boolean keeps(Entry.Fence sequencer) {
+        return keeps(sequencer, peers.health(sequencer.address(), table.name()));
+    }
+
+    /** The same with a short ping. */
+    boolean keepsPromptly(Entry.Fence sequencer) {
+        return keeps(sequencer, peers.promptHealth(sequencer.address(), table.name()));
+    }
+
+    /** The same for one that has replied that the store failed a request. */
+    boolean keepsAfterFailure(Entry.Fence sequencer) {
+        boolean isStoreless = peers.promptHealth(sequencer.address(), table.name()) == Health.STORELESS;
+        state.reportedTrouble(sequencer, true);
+        return keeps(sequencer, isStoreless ? Health.STORELESS : Health.STUCK);
+    }
+
+    /** Whether to send a write to a suspect. Only its answer to that clears it, since a mended network passes pings first. */
+    boolean allowsTry(Entry.Fence suspect, Health health) {
+        return health == Health.SOUND || keeps(suspect, health);
+    }
+
+    /** Waits for a probe that may yet turn out quick. */
+    private boolean keeps(Entry.Fence sequencer, Health health) {
+        boolean givesUp = givesUp(sequencer, health);
+        boolean isProbing = health != Health.SOUND;
+        while (isProbing && !givesUp) {
             isProbing = probe.mayFinishWithin(QUICK);
             if (isProbing) {
                 platform.sleep(LOOKS_APART);
             }
-            givesUp = givesUp(address, health);
+            givesUp = givesUp(sequencer, health);
         }
-        return givesUp;
+        return !givesUp;
     }
 
-    /** The peer has replied that the store failed a request. */
-    synchronized void noteFailure(String address) {
-        noteTrouble(address).hasFailed = true;
-    }
-
-    /** The peer has carried a request out. */
-    synchronized void noteSuccess(String address) {
-        troubles.remove(address);
-    }
-
-    /** Counts the term in force if it is new. The first that this process sees may be of any age. */
-    synchronized void noteTerm() {
-        Entry.Fence now = table.head().peek().sequencer();
-        Entry.Fence before = term;
-        if (now != null && !now.equals(before)) {
-            long begun = before == null ? 0 : Math.min(MOST_DOUBLINGS, now.ordinal() - before.ordinal());
-            for (long i = 0; i < begun; i++) {
-                termsNanos.add(platform.nanoTime());
-            }
-            term = now;
-            troubles.clear();
+    /** Amid SlowDowns a quick write is luck. But a peer that gets none of them either is cut off. */
+    private boolean isFaster(Health health, Duration waited) {
+        if (health == Health.STUCK && table.storage().store().isThrottled()) {
+            return false;
         }
-        while (termsNanos.size() > MOST_DOUBLINGS || (!termsNanos.isEmpty() && hasPassed(RECENT, termsNanos.element()))) {
-            termsNanos.remove();
-        }
-    }
-
-    /** An heir that has yet to begin its term has nothing to lose. */
-    private synchronized Duration patienceWith(String address) {
-        Entry.Fence current = term;
-        return REPORTED_AFTER.multipliedBy(
-                current != null && current.address().equals(address) ? 1L << termsNanos.size() : 1);
-    }
-
-    private synchronized void noteSound(String address) {
-        troubles.computeIfPresent(address, (unused, trouble) -> trouble.hasFailed ? trouble : null);
-    }
-
-    private synchronized Trouble noteTrouble(String address) {
-        noteTerm();
-        troubles.values().removeIf(trouble -> hasPassed(FORGOTTEN_AFTER, trouble.reportedNanos));
-        Trouble trouble = troubles.computeIfAbsent(address, unused -> new Trouble(platform.nanoTime()));
-        trouble.reportedNanos = platform.nanoTime();
-        return trouble;
-    }
-
-    private boolean hasPassed(Duration period, long sinceNanos) {
-        return platform.nanoTime() - sinceNanos >= period.toNanos();
+        Duration own = probe.measure(table, health == Health.STORELESS);
+        return own != null && own.multipliedBy(TIMES_FASTER).compareTo(waited) <= 0;
     }
 }

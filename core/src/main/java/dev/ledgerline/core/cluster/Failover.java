@@ -1,244 +1,261 @@
 package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.StoreProof;
+import dev.ledgerline.core.proof.Witnesses;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.sequence.Head;
-import dev.ledgerline.core.sequence.LockWaits;
+import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.TableLog;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.locks.Lock;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes a table to its heir, the first ready member in the table's order, when two members miss the sequencer or it wants
- * to go. Requests wait for that together, and leave the store to the heir. Where this fails, {@link Succession} decides
- * alone. Only timing depends on it. Thread-safe.
+ * Takes every event that concerns a table's sequencer, moves the {@link SequencerState}, and acts as that says: first
+ * through the {@link Heirs}, then by a {@link LoneTakeover}. Only timing depends on it. Thread-safe.
  */
 final class Failover {
     private static final Logger LOG = LoggerFactory.getLogger(Failover.class);
-    private static final Duration TRIES_APART = Duration.ofSeconds(1);
+    private static final Duration IN_USE_FOR = Duration.ofSeconds(10);
+    private static final Duration IDLE_PERIOD = Duration.ofSeconds(5);
+    private static final Duration ABSTAIN_FOR = Duration.ofSeconds(2);
 
-    /** An heir meets all the writes that have waited, and is slow to answer for a while. The next would fare no better. */
-    private static final Duration HEIRS_GRACE = Duration.ofSeconds(5);
+    /** One that was never reached may be working behind a partition, and would only take the table back. */
+    private static final Duration STRANGERS_GRACE = Duration.ofMinutes(5);
 
-    /** The second member's silence may have begun a little later. */
-    private static final double SECONDING_SUSPICION = 0.6;
-
-    private static final int MOST_ASKED = 2;
-
-    /**
-     * A proposal that {@code heir} end the term of {@code sequencer}. The heir answers with its own term, and any other member
-     * only that it agrees.
-     *
-     * @param isWilling whether the sequencer has asked for it
-     */
-    record Motion(Entry.Fence sequencer, String heir, boolean isWilling) {}
-
-    /** Reaches {@link #consider} in another process. */
+    /** Reaches the same table in another process. */
     interface Line {
-        /** Throws unless it agrees. */
-        long call(String address, Motion motion);
+        /** Has it {@link #consider} the motion, and throws unless it agrees. */
+        long call(String address, Heirs.Motion motion);
 
-        void tell(String address, Motion motion);
+        void tell(String address, Heirs.Motion motion);
+
+        /** Has it run {@link #onComplaint}. */
+        void complain(Entry.Fence sequencer);
+
+        /** Whether the process at its address says that it is not that sequencer. */
+        boolean disowns(Entry.Fence sequencer);
     }
 
     private final TableLog table;
     private final Head head;
     private final Platform platform;
     private final Peers peers;
-    private final Members members;
-    private final StoreProof proof;
-    private final SequencerHealth health;
     private final Line line;
-    private final Lock moving;
-    private volatile Entry.@Nullable Fence tried;
-    private volatile long triedNanos;
+    private final SequencerState state;
+    private final Challenge challenge;
+    private final Heirs heirs;
+    private final LoneTakeover alone;
 
-    Failover(TableLog table, Peers peers, Members members, StoreProof proof, SequencerHealth health, Line line) {
+    // Only the thread that watches uses these.
+    private Entry.@Nullable Fence firstWatched;
+    private Entry.@Nullable Fence witnessed;
+    private Entry.@Nullable Fence questioned;
+    private long version = -1;
+    private long changedNanos;
+    private long lookedNanos;
+
+    Failover(TableLog table, Peers peers, Members members, StoreProbe probe, StoreProof proof, Line line) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
-        this.members = members;
-        this.proof = proof;
-        this.health = health;
         this.line = line;
-        this.moving = platform.newLock();
+        this.state = new SequencerState(platform);
+        this.challenge = new Challenge(table, peers, probe, state);
+        TakeoverLog log = new TakeoverLog(table);
+        this.heirs = new Heirs(table, peers, members, proof, state, log, line);
+        this.alone = new LoneTakeover(table, peers, members, state, challenge, log, line);
+        this.lookedNanos = platform.nanoTime();
     }
 
-    /** Replaces a sequencer that has fallen silent, or waits for a change that is under way. Returns whether its term has ended. */
+    /** Throws unless a write is to be sent to it. */
+    void beforeWrite(Entry.Fence sequencer, long startNanos) {
+        state.trying(sequencer);
+        if ((peers.suspicion(sequencer.address()) >= 1 && heirs.outlast(sequencer))
+                || alone.deposeSilentSuccessor(sequencer)) {
+            throw new NotSequencerException();
+        }
+        if (state.isSuspect(sequencer) && !alone.isAliveAfterAll(sequencer)) {
+            // It may hear this process without being heard, and each request sent would keep its log moving.
+            throw alone.depose(sequencer, startNanos) || !state.isSuspect(sequencer)
+                    ? new NotSequencerException()
+                    : LedgerlineException.busy(
+                            "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
+        }
+    }
+
+    /** When a call that waits for it is to end. */
+    Predicate<Health> givingUp(Entry.Fence sequencer) {
+        return health -> challenge.givesUp(sequencer, health);
+    }
+
+    /** The same for a call about a motion. */
+    Predicate<Health> givingUpHeir() {
+        return challenge.ofHeir();
+    }
+
+    void onAnswer(Entry.Fence sequencer) {
+        state.served(sequencer);
+    }
+
+    void onDisowned(Entry.Fence sequencer) {
+        alone.replace(sequencer);
+    }
+
+    /** It has replied that the store failed a write. Returns whether its term has ended. */
+    boolean onStoreFailure(Entry.Fence sequencer, long sinceNanos) {
+        boolean isKept = head.peek().isSequencedBy(sequencer.term()) && challenge.keepsAfterFailure(sequencer);
+        return isKept ? heirs.outlast(sequencer) : onNoAnswer(sequencer, sinceNanos);
+    }
+
+    /** Returns whether its term has ended. */
+    boolean onNoAnswer(Entry.Fence sequencer, long sinceNanos) {
+        return heirs.outlast(sequencer) || alone.depose(sequencer, sinceNanos);
+    }
+
+    /** For a read that got no word. See {@link Heirs#outlast}. */
     boolean outlast(Entry.Fence sequencer) {
-        inTurn(() -> {
-            if (isMissed(sequencer)) {
-                try {
-                    replace(sequencer);
-                } finally {
-                    tried = sequencer;
-                    triedNanos = platform.nanoTime();
-                }
-            }
-        });
-        table.takeover().awaitInheritance();
-        return !isInOffice(sequencer);
+        return heirs.outlast(sequencer);
     }
 
-    /** Has another member take the table while this one still serves it. Returns whether one has. */
-    boolean handOver(Entry.Fence own) {
-        List<String> others = heirsOf(own);
-        String heir = firstToAnswer(others);
-        if (heir != null) {
-            Motion motion = new Motion(own, heir, true);
-            inTurn(() -> {
-                others.stream().filter(other -> !other.equals(heir)).forEach(other -> line.tell(other, motion));
-                follow(motion);
-            });
-        }
-        return !isInOffice(own);
+    /** See {@link LoneTakeover#deposeIfQuiet}. */
+    boolean deposeIfQuiet(Entry.Fence silent, long sinceNanos) {
+        return heirs.outlast(silent) || alone.deposeIfQuiet(silent, sinceNanos);
     }
 
-    /** The heir takes no turn here, since two members may each be asking the other. */
-    long consider(Motion motion) {
-        if (!motion.isWilling()) {
-            requireMissed(peers, table.name(), motion);
-        }
-        if (motion.heir().equals(peers.self())) {
-            return inherit(motion);
-        } else if (motion.isWilling()) {
-            inTurn(() -> follow(motion));
-        }
-        return Request.NOTHING;
+    void takeOver(TableState seen, String reason) {
+        alone.takeOver(seen, reason);
     }
 
-    /** Whether this process misses all of several others, so that the fault is more likely its own. Reads nothing. */
-    boolean missesAll() {
-        List<String> others = members.all().stream()
-                .map(Member::address)
-                .filter(address -> !address.equals(peers.self()))
-                .toList();
-        return others.size() > 1 && others.stream().allMatch(address -> peers.suspicion(address) >= 1);
+    long consider(Heirs.Motion motion) {
+        return heirs.consider(motion);
     }
 
-    private boolean isMissed(Entry.Fence sequencer) {
-        Duration pause = sequencer.equals(tried) ? TRIES_APART : HEIRS_GRACE;
-        return isInOffice(sequencer)
-                && health.hasHeard(sequencer)
-                && peers.suspicion(sequencer.address()) >= 1
-                && (tried == null || platform.nanoTime() - triedNanos >= pause.toNanos());
-    }
-
-    static void requireMissed(Peers peers, String table, Motion motion) {
-        String address = motion.sequencer().address();
-        if (peers.suspicion(address) < SECONDING_SUSPICION && isHeard(peers.promptHealth(address, table))) {
-            throw LedgerlineException.busy("The sequencer still answers this coordinator.");
+    /**
+     * Where no third coordinator can tell which side is at fault, a complaint that arrives shows which direction still
+     * works. So this process stands down if it reaches neither the one that complains, in two tries, nor any other.
+     */
+    void onComplaint(Entry.Fence own, String complainer) {
+        Stream<String> others = Witnesses.of(table.storage(), own).stream()
+                .filter(address -> !address.equals(complainer) && !address.equals(peers.self()));
+        boolean isHeard = Stream.concat(Stream.of(complainer, complainer), others)
+                .anyMatch(address ->
+                        peers.promptHealth(address, table.name()) == Health.SOUND || peers.hasJustReplied(address));
+        // One that was deposed unawares has nothing to give up, and may be the next to be needed.
+        if (!isHeard && head.look().isSequencedBy(own.term())) {
+            LOG.warn("Giving {} up: {} reaches this coordinator, which reaches no other.", table.name(), complainer);
+            table.takeover().standDown(ABSTAIN_FOR);
         }
     }
 
-    /** Whoever misses a sequencer that is merely stuck has not shown that it would do better. */
-    private static boolean isHeard(Health health) {
-        return health == Health.SOUND || health == Health.STUCK;
+    boolean handOver() {
+        TableState known = head.peek();
+        return head.leads(known) && heirs.handOver(Objects.requireNonNull(known.sequencer()));
     }
 
-    private boolean isInOffice(Entry.Fence sequencer) {
-        return head.peek().isSequencedBy(sequencer.term());
+    boolean isHeirOf(Entry.Fence sequencer) {
+        return heirs.of(sequencer).indexOf(peers.self()) == 0;
     }
 
-    private void replace(Entry.Fence silent) {
-        List<String> heirs = heirsOf(silent);
-        String second = firstToAnswer(heirs);
-        if (second == null) {
+    boolean isSuspect(Entry.Fence sequencer) {
+        return state.isSuspect(sequencer);
+    }
+
+    /** Puts a reader's question to a sequencer. Amid a failover it gets the time of a short ping, counts as one, and is not repeated. */
+    byte[] ask(String address, Duration patience, Function<Duration, byte[]> question) {
+        Duration shortPing = LoneTakeover.QUIET;
+        long startNanos = platform.nanoTime();
+        boolean isAmidFailover = state.hasLostOneWithin(LoneTakeover.FAILOVER);
+        if (isAmidFailover && isSilent(address)) {
+            return new byte[0];
+        }
+        byte[] answer = question.apply(isAmidFailover && patience.compareTo(shortPing) > 0 ? shortPing : patience);
+        if (answer.length == 0 && hasPassed(shortPing, startNanos)) {
+            state.leftUnanswered(address);
+        }
+        return answer;
+    }
+
+    /** Whether a question to that address has just timed out, so that another would only prolong a failover. */
+    boolean isSilent(String address) {
+        return alone.isSilent(address);
+    }
+
+    /**
+     * Replaces a sequencer that has gone before any write has to find that out, and so that background work goes on while
+     * nobody writes. One thread at a time.
+     */
+    void watch() {
+        TableState known = head.peek();
+        Entry.Fence sequencer = known.sequencer();
+        Duration age = sequencer == null ? Duration.ZERO : state.saw(sequencer);
+        if (peers.self().isEmpty() || known.identity() == null || head.leads(known) || !isTimeToLook(known)) {
             return;
         }
-        LOG.info("Missing {}, the sequencer of {}. Asking {}.", silent.address(), table.name(), second);
-        if (heirs.indexOf(second) < heirs.indexOf(peers.self())) {
-            try {
-                follow(new Motion(silent, second, false));
-            } catch (PeerUnreachableException e) {
-                LOG.debug("The heir of {} has failed: {}", table.name(), e.getMessage());
-                goOnWithout(second, silent);
+        if (sequencer == null || sequencer.address().equals(peers.self())) {
+            takeOver(known, LoneTakeover.UNATTENDED);
+            return;
+        }
+        firstWatched = Objects.requireNonNullElse(firstWatched, sequencer);
+        boolean isGraceOver = age.compareTo(STRANGERS_GRACE) >= 0;
+        long askedNanos = platform.nanoTime();
+        if (!sequencer.address().isEmpty() && challenge.keeps(sequencer)) {
+            if (!sequencer.equals(witnessed)) {
+                Witnesses.join(table.storage(), sequencer, peers.self());
+                witnessed = sequencer;
             }
-        } else {
-            Motion motion = new Motion(silent, peers.self(), false);
-            line.call(second, motion);
-            inherit(motion);
+            // A ping tells only that something lives at the address. A write finds out at once what that is.
+            if (isGraceOver && !sequencer.equals(questioned)) {
+                deposeIfImpostor(sequencer);
+                questioned = sequencer;
+            }
+            return;
+        }
+        state.missed(sequencer);
+        if (state.hasHeard(sequencer) || isOfEarlierCluster(sequencer) || isGraceOver) {
+            deposeIfQuiet(sequencer, askedNanos);
         }
     }
 
-    /** The wait for the heir counts towards the patience with its term, if it has begun one. */
-    private void goOnWithout(String heir, Entry.Fence silent) {
-        health.missed(silent, platform.nanoTime());
-        head.passEndOf(silent);
-        if (peers.suspicion(heir) >= 1) {
-            health.leftUnanswered(heir, platform.nanoTime());
-        } else if (isInOffice(silent) && peers.suspicion(silent.address()) >= 1) {
-            // The heir still answers, so the fault is in its store and not in this process's network.
-            inherit(new Motion(silent, peers.self(), false));
-        }
-    }
-
-    List<String> heirsOf(Entry.Fence sequencer) {
-        return members.order(table.name()).stream()
-                .sorted(Comparator.comparing(member -> !member.isReady()))
-                .map(Member::address)
-                .filter(address -> !address.equals(sequencer.address()))
-                .toList();
-    }
-
-    private @Nullable String firstToAnswer(List<String> addresses) {
-        return addresses.stream()
-                .filter(address -> !address.equals(peers.self()) && peers.suspicion(address) < 1)
-                .limit(MOST_ASKED)
-                .filter(address -> peers.promptHealth(address, table.name()) == Health.SOUND)
-                .findFirst()
-                .orElse(null);
-    }
-
-    private long inherit(Motion motion) {
-        Entry.Fence last = motion.sequencer();
-        if (!motion.isWilling()) {
-            // So that the roll call does not wait for it.
-            health.leftUnanswered(last.address(), platform.nanoTime());
-        }
-        TableState known =
-                head.peek().termOrdinal() < last.ordinal() || head.peek().slot() < 0 ? head.look() : head.peek();
-        if (known.isSequencedBy(last.term())) {
-            table.takeover().inherit(known, peers.self());
-        }
-        table.takeover().awaitInheritance();
-        Entry.Fence next = head.peek().sequencer();
-        if (next == null || next.ordinal() <= last.ordinal()) {
-            throw LedgerlineException.busy("This coordinator could not take the table over.");
-        }
-        if (head.leads(head.peek())) {
-            health.forgetLoss();
-        } else if (!motion.isWilling()) {
-            health.missed(last, platform.nanoTime());
-        }
-        return next.term();
-    }
-
-    private void follow(Motion motion) {
-        long term = line.call(motion.heir(), motion);
-        SideBySide.run(platform, List.of(() -> proof.present(term), () -> head.passEndOf(motion.sequencer())));
-    }
-
-    private void inTurn(Runnable step) {
-        LockWaits.await(moving, "replacing the sequencer");
+    private void deposeIfImpostor(Entry.Fence sequencer) {
         try {
-            step.run();
-        } catch (LedgerlineException | PeerUnreachableException e) {
-            LOG.debug("{} did not pass to an heir: {}", table.name(), e.getMessage());
-        } finally {
-            moving.unlock();
+            if (line.disowns(sequencer)) {
+                onDisowned(sequencer);
+            }
+        } catch (PeerRefusalException | PeerUnreachableException e) {
+            deposeIfQuiet(sequencer, platform.nanoTime());
         }
+    }
+
+    /** Reads are ten times as slow without a sequencer. Only the first is taken for dead, so no table goes back and forth. */
+    private boolean isOfEarlierCluster(Entry.Fence sequencer) {
+        return sequencer.equals(firstWatched) && peers.suspicion(sequencer.address()) >= 1;
+    }
+
+    private boolean isTimeToLook(TableState known) {
+        // Until a distant table has a sequencer, each of its reads takes ten requests in turn.
+        boolean isUrgent = version < 0 && table.storage().store().isRemote();
+        if (known.version() != version) {
+            // A table that has only just been opened has not been seen to change.
+            changedNanos = platform.nanoTime() - (version < 0 ? IN_USE_FOR.toNanos() : 0);
+            version = known.version();
+        }
+        boolean due = isUrgent || !hasPassed(IN_USE_FOR, changedNanos) || hasPassed(IDLE_PERIOD, lookedNanos);
+        lookedNanos = due ? platform.nanoTime() : lookedNanos;
+        return due;
+    }
+
+    private boolean hasPassed(Duration period, long sinceNanos) {
+        return platform.nanoTime() - sinceNanos >= period.toNanos();
     }
 }

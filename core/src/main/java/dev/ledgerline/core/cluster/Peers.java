@@ -32,6 +32,11 @@ public interface Peers {
     /** The address at which the others reach this process, or the empty string. */
     String self();
 
+    /** Whether that is another process's address, and this one makes calls. */
+    default boolean canCall(String address) {
+        return !address.isEmpty() && !self().isEmpty() && !address.equals(self());
+    }
+
     /**
      * Has the peer run {@link Ledger#receive}. Finishing waits for as long as it shows signs of life.
      *

@@ -41,11 +41,7 @@ public final class Router {
     private final StoreProof proof;
     private final CurrentLeader currentLeader;
     private final Recovery recovery;
-    private final Muteness muteness;
-    private final Challenge challenge;
     private final Failover failover;
-    private final Succession succession;
-    private final SequencerHealth health = new SequencerHealth();
 
     /**
      * A request for the sequencer of one term, which the next fence makes void.
@@ -61,7 +57,7 @@ public final class Router {
             @Nullable Request request,
             @Nullable Position stated,
             @Nullable String complainer,
-            Failover.@Nullable Motion motion) {}
+            Heirs.@Nullable Motion motion) {}
 
     public Router(
             TableLog table,
@@ -79,18 +75,8 @@ public final class Router {
         this.proof = proof;
         this.currentLeader = currentLeader;
         this.recovery = recovery;
-        this.muteness = new Muteness(table, peers);
-        this.challenge = new Challenge(table, probe);
-        this.failover = new Failover(table, peers, members, proof, health, new MotionLine());
+        this.failover = new Failover(table, peers, members, probe, proof, new PeerLine());
         head.outlastTermsWith(failover::outlast);
-        this.succession = new Succession(
-                table,
-                peers,
-                health,
-                muteness,
-                challenge,
-                failover::missesAll,
-                silent -> peers.tell(silent.address(), table.name(), seal(silent, null, null, peers.self())));
     }
 
     public long send(Request request) {
@@ -122,7 +108,7 @@ public final class Router {
     public Request.@Nullable Answer tryAsk(TableState state, Request request) {
         Entry.Fence sequencer = state.sequencer();
         try {
-            return sequencer == null || !succession.canCall(sequencer.address()) || health.isOf(sequencer)
+            return sequencer == null || !peers.canCall(sequencer.address()) || failover.isSuspect(sequencer)
                     ? null
                     : call(sequencer, request, null).finish().value();
         } catch (PeerUnreachableException | LedgerlineException e) {
@@ -132,14 +118,10 @@ public final class Router {
 
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated) {
         byte[] sealed = seal(sequencer, request, stated, null);
-        Pending<Reply> reply = Pending.begin(() -> call(sequencer.address(), sealed))
+        Pending<Reply> reply = Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed, failover.givingUp(sequencer)))
                 .map(message -> replyOf(sequencer.address(), message));
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
-    }
-
-    private Pending<byte[]> call(String address, byte[] message) {
-        return peers.call(address, table.name(), message, shown -> challenge.givesUp(address, shown));
     }
 
     private byte[] seal(
@@ -169,13 +151,13 @@ public final class Router {
 
     /** Answers an heir that asks whether this process misses the sequencer too, which takes no table. Null for any other message. */
     public static byte @Nullable [] secondOpinion(Peers peers, String table, byte[] message) {
-        Failover.Motion motion =
+        Heirs.Motion motion =
                 Envelope.MESSAGE.isIntact(message) ? open(message).motion() : null;
         if (motion == null || motion.isWilling() || motion.heir().equals(peers.self())) {
             return null;
         }
         return Envelope.MESSAGE.seal(Reply.of(() -> {
-                    Failover.requireMissed(peers, table, motion);
+                    Heirs.requireMissed(peers, table, motion);
                     return Pending.done(Reply.answering(Request.Answer.of(Request.NOTHING), null));
                 })
                 .finish());
@@ -205,7 +187,7 @@ public final class Router {
         }
         Entry.Fence own = head.peek().sequencer();
         if (forwarded.complainer() != null && own != null && own.term() == forwarded.term()) {
-            muteness.consider(own, forwarded.complainer());
+            failover.onComplaint(own, forwarded.complainer());
         }
         Request request = forwarded.request();
         if (!positions.isInLog(forwarded.stated())) {
@@ -220,42 +202,40 @@ public final class Router {
         return state.sequencer() != null && state.sequencer().address().equals(peers.self());
     }
 
-    /** Takes the table over if what answers at the sequencer's address is not the sequencer. */
-    void deposeIfImpostor(Entry.Fence sequencer) {
-        try {
-            if (call(sequencer, null, null).finish().disowned()) {
-                succession.replace(sequencer);
-            }
-        } catch (PeerRefusalException | PeerUnreachableException e) {
-            deposeIfQuiet(sequencer, platform.nanoTime());
-        }
+    /** See {@link Failover#watch}. */
+    public void watch() {
+        failover.watch();
     }
 
     public byte[] slotsAfter(String address, Supplier<Feed.Question> question, Duration patience) {
-        if (!succession.canCall(address)) {
+        if (!peers.canCall(address)) {
             return new byte[0];
         }
         Feed.Question asked = question.get();
-        return succession.ask(address, patience, allowed -> peers.slotsAfter(address, table.name(), asked, allowed));
+        return failover.ask(address, patience, allowed -> peers.slotsAfter(address, table.name(), asked, allowed));
     }
 
     public byte[] callRoll(String address, Supplier<Feed.Question> question, Duration patience) {
-        return succession.isSilent(address) ? new byte[0] : slotsAfter(address, question, patience);
+        return failover.isSilent(address) ? new byte[0] : slotsAfter(address, question, patience);
     }
 
     public void takeOver(TableState seen) {
-        succession.takeOver(seen);
+        takeOver(seen, LoneTakeover.UNATTENDED);
+    }
+
+    /** @param reason for the log */
+    public void takeOver(TableState seen, String reason) {
+        failover.takeOver(seen, reason);
     }
 
     /** Whether this process would be given the table if its sequencer went. Reads nothing. */
     public boolean isHeir(TableState state) {
-        return state.sequencer() != null && failover.heirsOf(state.sequencer()).indexOf(peers.self()) == 0;
+        return state.sequencer() != null && failover.isHeirOf(state.sequencer());
     }
 
     /** If this process leads, has the first ready member in the table's order take over. Returns whether one has. */
     public boolean handOver() {
-        TableState state = head.peek();
-        return head.leads(state) && failover.handOver(Objects.requireNonNull(state.sequencer()));
+        return failover.handOver();
     }
 
     private Pending<Request.Answer> carryOut(Request request, @Nullable Leader leader) {
@@ -266,21 +246,9 @@ public final class Router {
                 .recovering(CorruptException.class, damage -> recovery.around(() -> request.answer(leader)));
     }
 
-    boolean keeps(Entry.Fence sequencer) {
-        return succession.keeps(sequencer);
-    }
-
-    void noteTerm() {
-        challenge.noteTerm();
-    }
-
-    SequencerHealth health() {
-        return health;
-    }
-
-    /** See {@link Succession#deposeIfQuiet}. */
+    /** See {@link Failover#deposeIfQuiet}. */
     public boolean deposeIfQuiet(Entry.Fence silent, long sinceNanos) {
-        return failover.outlast(silent) || succession.deposeIfQuiet(silent, sinceNanos);
+        return failover.deposeIfQuiet(silent, sinceNanos);
     }
 
     private static LedgerlineException outcomeUnknown(String cause) {
@@ -290,22 +258,32 @@ public final class Router {
                         + "Idempotency-Key, at any coordinator, to find out.");
     }
 
-    private final class MotionLine implements Failover.Line {
+    private final class PeerLine implements Failover.Line {
         @Override
-        public long call(String address, Failover.Motion motion) {
+        public long call(String address, Heirs.Motion motion) {
             return replyOf(
                             address,
-                            Router.this.call(address, seal(motion)).finish())
+                            peers.call(address, table.name(), seal(motion), failover.givingUpHeir()).finish())
                     .valueOrThrow()
                     .number();
         }
 
         @Override
-        public void tell(String address, Failover.Motion motion) {
+        public void tell(String address, Heirs.Motion motion) {
             peers.tell(address, table.name(), seal(motion));
         }
 
-        private byte[] seal(Failover.Motion motion) {
+        @Override
+        public void complain(Entry.Fence sequencer) {
+            peers.tell(sequencer.address(), table.name(), Router.this.seal(sequencer, null, null, peers.self()));
+        }
+
+        @Override
+        public boolean disowns(Entry.Fence sequencer) {
+            return Router.this.call(sequencer, null, null).finish().disowned();
+        }
+
+        private byte[] seal(Heirs.Motion motion) {
             long term = motion.sequencer().term();
             return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, motion));
         }
@@ -354,7 +332,7 @@ public final class Router {
             // One of an older format could not read the request, and the fence shuts it out for good.
             if (!leads
                     && sequencer != null
-                    && succession.canCall(sequencer.address())
+                    && peers.canCall(sequencer.address())
                     && sequencer.format() >= Envelope.FORMAT_VERSION) {
                 // A follower may lag behind its client, so at first it leaves the position to the sequencer.
                 positions.require(repeats == 0 ? null : stated);
@@ -364,7 +342,7 @@ public final class Router {
             // Before any fence, which would take the place of a lost slot.
             positions.require(stated);
             if (!leads) {
-                takeOver(state);
+                takeOver(state, "a write came, and there was no sequencer to pass it on to");
             }
             // The check must be as of a slot of the leader's term.
             Leader leader = currentLeader.current();
@@ -386,37 +364,25 @@ public final class Router {
 
         private Pending<Request.Answer> forward(Entry.Fence sequencer, Request checked) {
             long startNanos = platform.nanoTime();
-            health.trying(sequencer, startNanos);
-            if ((peers.suspicion(sequencer.address()) >= 1 && failover.outlast(sequencer))
-                    || succession.deposeSilentSuccessor(sequencer)) {
-                throw new NotSequencerException();
-            }
-            if (health.isOf(sequencer) && !succession.isAliveAfterAll(sequencer)) {
-                // It may hear this process without being heard, and each request sent would keep its log moving.
-                throw succession.depose(sequencer, startNanos) || !health.isOf(sequencer)
-                        ? new NotSequencerException()
-                        : LedgerlineException.busy(
-                                "The table's sequencer does not answer this coordinator. Nothing was written. Try another.");
-            }
+            failover.beforeWrite(sequencer, startNanos);
             Pending<Reply> reply = call(sequencer, checked, stated);
             return new Pending<>(reply.smooth(), () -> answerFrom(reply, sequencer, startNanos));
         }
 
         private Request.Answer answerFrom(Pending<Reply> pending, Entry.Fence sequencer, long startNanos) {
             String problem;
-            boolean isKept = false;
+            boolean hasReplied = false;
             try {
                 Reply reply = pending.finish();
                 if (reply.disowned()) {
-                    succession.replace(sequencer);
+                    failover.onDisowned(sequencer);
                     throw new NotSequencerException();
                 } else if (!reply.isStoreTrouble()) {
-                    health.heard(sequencer);
-                    challenge.noteSuccess(sequencer.address());
+                    failover.onAnswer(sequencer);
                     return reaching(reply.position(), reply.valueOrThrow());
                 }
                 problem = reply.detail();
-                isKept = head.peek().isSequencedBy(sequencer.term()) && succession.keepsAfterFailure(sequencer);
+                hasReplied = true;
             } catch (PeerRefusalException e) {
                 if (!deposeIfQuiet(sequencer, startNanos)) {
                     throw e;
@@ -428,9 +394,8 @@ public final class Router {
             }
             unansweredNanos = Objects.requireNonNullElse(unansweredNanos, startNanos);
             // Behind a fence, the copy that it may hold can do nothing more, and sending another is safe.
-            throw failover.outlast(sequencer) || (!isKept && succession.depose(sequencer, startNanos))
-                    ? new NotSequencerException()
-                    : outcomeUnknown(problem);
+            boolean hasEnded = hasReplied ? failover.onStoreFailure(sequencer, startNanos) : failover.onNoAnswer(sequencer, startNanos);
+            throw hasEnded ? new NotSequencerException() : outcomeUnknown(problem);
         }
     }
 }

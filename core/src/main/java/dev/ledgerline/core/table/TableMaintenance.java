@@ -8,7 +8,6 @@ import dev.ledgerline.core.cluster.Leader;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Router;
-import dev.ledgerline.core.cluster.SequencerWatch;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
@@ -57,7 +56,6 @@ final class TableMaintenance {
     private final RunKeeper keeper;
     private final IndexReporter reporter;
     private final boolean hasPeers;
-    private final SequencerWatch watch;
     private final Activity activity;
     private final Lock auditing;
     private final AtomicInteger leadersRounds = new AtomicInteger();
@@ -94,7 +92,6 @@ final class TableMaintenance {
         this.reporter = reporter;
         this.hasPeers = !peers.self().isEmpty();
         this.auditedNanos = table.storage().platform().nanoTime();
-        this.watch = new SequencerWatch(table, router, peers);
     }
 
     /** Returns whether there was work. */
@@ -159,7 +156,7 @@ final class TableMaintenance {
             TableState state = table.served(table.head().current());
             // Only the sequencer can publish a way around damage.
             if (state.upkeep().hasDiverged() && hasPeers) {
-                router.takeOver(state);
+                router.takeOver(state, "a way around damage must be published");
             }
             return true;
         });
@@ -239,7 +236,7 @@ final class TableMaintenance {
         long latelyMillis = Math.max(processStartMillis, table.nowMillis() - ABANDONED_AFTER.toMillis());
         TableState state = table.head().peek();
         if (hasPeers && state.exists() && (state.sequencer() == null || state.timeMillis() < latelyMillis)) {
-            takeOver(() -> router.takeOver(state));
+            takeOver(() -> router.takeOver(state, "its upkeep is due"));
         }
     }
 
@@ -267,7 +264,7 @@ final class TableMaintenance {
 
     void watch() {
         takeOver(() -> {
-            watch.look();
+            router.watch();
             table.takeover().renewIfUnmarked();
         });
     }

@@ -1,5 +1,9 @@
 package dev.ledgerline.core.cluster;
 
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -24,32 +28,39 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when this process takes a table from its sequencer. Only timing depends on it. Thread-safe.
+ * The last resort of a {@link Failover}: this process takes the table without a second member's word.
+ * Only timing depends on it. Thread-safe.
  *
  * <p>A sequencer that is still writing is deposed only by a process that still reaches a third, and either used to
  * reach it or finds that nobody has. So coordinators that are cut off from each other do not take the table back and
  * forth, but send their clients elsewhere.
  */
-final class Succession {
-    private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
-    private static final Duration QUIET = Duration.ofMillis(250);
+final class LoneTakeover {
+    private static final Logger LOG = LoggerFactory.getLogger(LoneTakeover.class);
+    static final Duration QUIET = Duration.ofMillis(250);
     /** Longer than a full collection of a small heap, or the pause with which a busy term begins. */
     private static final Duration LONG_QUIET = Duration.ofMillis(1500);
 
     private static final Duration LOOKS_APART = Duration.ofMillis(100);
     private static final Duration TIME_TO_BE_WITNESSED = Duration.ofSeconds(1);
-    private static final Duration FAILOVER = Duration.ofSeconds(3);
+    static final Duration FAILOVER = Duration.ofSeconds(3);
     private static final int FENCE_RACES = 3;
+    private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(2);
+    private static final Duration COMPLAINT_ANSWERED_WITHIN = Duration.ofSeconds(1);
+
+    static final String UNATTENDED = "nobody was sequencing it";
+    private static final String CUT_OFF = "it does not answer, and another coordinator does";
 
     private final TableLog table;
     private final Head head;
     private final Platform platform;
     private final Peers peers;
-    private final SequencerHealth health;
-    private final Muteness muteness;
+    private final Members members;
+    private final SequencerState state;
     private final Challenge challenge;
-    private final BooleanSupplier missesAll;
-    private final Consumer<Entry.Fence> complain;
+    private final TakeoverLog log;
+    private final Failover.Line line;
+    private final AtomicLong complainedNanos;
     private final Lock trying;
     private volatile @Nullable Trial lastTrial;
     private volatile @Nullable Long aloneNanos;
@@ -57,31 +68,29 @@ final class Succession {
     /** One try at deposing a sequencer, whose outcome serves all the writes that waited while it ran. */
     private record Trial(long number, Entry.Fence silent, BooleanSupplier outcome) {}
 
-    Succession(
+    LoneTakeover(
             TableLog table,
             Peers peers,
-            SequencerHealth health,
-            Muteness muteness,
-            Challenge challenge,
-            BooleanSupplier missesAll,
-            Consumer<Entry.Fence> complain) {
+Members members, SequencerState state, Challenge challenge, TakeoverLog log, Failover.Line line) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
-        this.health = health;
-        this.muteness = muteness;
+        this.members = members;
+        this.state = state;
         this.challenge = challenge;
-        this.missesAll = missesAll;
-        this.complain = complain;
+        this.log = log;
+        this.line = line;
+        this.complainedNanos = new AtomicLong(platform.nanoTime() - COMPLAIN_EVERY.toNanos());
         this.trying = platform.newLock();
     }
 
-    void takeOver(TableState seen) {
+    void takeOver(TableState seen, String reason) {
         try {
             table.takeover().attempt(seen, peers.self());
             if (head.leads(head.peek())) {
-                health.forgetLoss();
+                state.forgetLoss();
+                log.note(seen, reason);
             }
         } catch (LedgerlineException e) {
             // A coordinator's trouble with the store is no answer to a client's request, which may be a repeat.
@@ -91,48 +100,45 @@ final class Succession {
 
     /** For a term that the process at its address has disowned. Usually the log has moved on already. */
     void replace(Entry.Fence disowned) {
-        TableState state = lookIn(disowned);
-        if (state != null) {
-            LOG.info("{} does not sequence {} of this store.", disowned.address(), table.name());
-            takeOver(state);
+        TableState end = lookIn(disowned);
+        if (end != null) {
+            takeOver(end, "the process at that address does not sequence this table of this store");
         }
     }
 
-    boolean canCall(String address) {
-        return !address.isEmpty() && !peers.self().isEmpty() && !address.equals(peers.self());
-    }
-
-    /** Puts a reader's question to a sequencer. Amid a failover it gets the time of a short ping, counts as one, and is not repeated. */
-    byte[] ask(String address, Duration patience, Function<Duration, byte[]> question) {
-        long startNanos = platform.nanoTime();
-        boolean isAmidFailover = health.hasLostOneSince(startNanos - FAILOVER.toNanos());
-        if (isAmidFailover && isSilent(address)) {
-            return new byte[0];
-        }
-        byte[] answer = question.apply(isAmidFailover && patience.compareTo(QUIET) > 0 ? QUIET : patience);
-        long nowNanos = platform.nanoTime();
-        if (answer.length == 0 && nowNanos - startNanos >= QUIET.toNanos()) {
-            health.leftUnanswered(address, nowNanos);
-        }
-        return answer;
-    }
-
-    /** Whether a question to that address has just timed out, so that another would only prolong a failover. */
     boolean isSilent(String address) {
-        return health.hasLeftUnansweredSince(address, platform.nanoTime() - TIME_TO_BE_WITNESSED.toNanos());
+        return state.hasLeftUnansweredWithin(address, TIME_TO_BE_WITNESSED);
     }
 
     /** For a write that has waited since {@code sinceNanos}. Returns whether {@code silent} is out of the way. */
     boolean depose(Entry.Fence silent, long sinceNanos) {
-        health.missed(silent, platform.nanoTime());
+        state.missed(silent);
         if (!head.peek().isSequencedBy(silent.term())) {
             return true;
         }
-        if (muteness.isTimeToComplain()) {
-            complain.accept(silent);
-        }
+        complainIfDue(silent);
         return joinTrial(silent, sinceNanos)
-                || (health.isOf(silent) ? muteness.awaitEnd(silent) : lookIn(silent) == null);
+                || (state.isSuspect(silent) ? awaitComplaint(silent) : lookIn(silent) == null);
+    }
+
+    /** See {@link Failover#onComplaint}. */
+    private void complainIfDue(Entry.Fence silent) {
+        long last = complainedNanos.get();
+        long now = platform.nanoTime();
+        if (now - last >= COMPLAIN_EVERY.toNanos() && complainedNanos.compareAndSet(last, now)) {
+            line.complain(silent);
+        }
+    }
+
+    /** Gives the last complaint its time. Returns whether the term has ended. */
+    private boolean awaitComplaint(Entry.Fence silent) {
+        while (head.look().isSequencedBy(silent.term())) {
+            if (platform.nanoTime() - complainedNanos.get() >= COMPLAINT_ANSWERED_WITHIN.toNanos()) {
+                return false;
+            }
+            platform.sleep(LOOKS_APART);
+        }
+        return true;
     }
 
     private boolean joinTrial(Entry.Fence silent, long sinceNanos) {
@@ -156,11 +162,11 @@ final class Succession {
         try {
             boolean mayJudge = !wasAloneLately();
             BooleanSupplier isPlainlyCutOff = () -> mayJudge
-                    && health.hasHeard(silent)
+                    && state.hasHeard(silent)
                     && reachesWitnessOf(silent, this::answersPromptly)
-                    && !isBack(silent);
+                    && !challenge.keepsPromptly(silent);
             boolean isGone = depose(silent, sinceNanos, isPlainlyCutOff)
-                    || (mayJudge && isCutOff(silent) && outrun(silent))
+                    || (mayJudge && isCutOff(silent) && outrun(silent, CUT_OFF))
                     || outlastPause(silent);
             return () -> isGone;
         } catch (LedgerlineException e) {
@@ -175,20 +181,20 @@ final class Succession {
      * refused would first wait for each of them. Returns whether the term has ended.
      */
     private boolean outlastPause(Entry.Fence silent) {
-        if (!missesAll.getAsBoolean() || !mayServeOthers(silent)) {
+        if (!missesAll() || !mayServeOthers(silent)) {
             return false;
         }
         TableState last = lookIn(silent);
         while (last != null && mayServeOthers(silent)) {
             platform.sleep(LOOKS_APART);
             TableState next = lookIn(silent);
-            if (next != null && (next.slot() != last.slot() || !missesAll.getAsBoolean())) {
+            if (next != null && (next.slot() != last.slot() || !missesAll())) {
                 return false;
             }
             last = next;
         }
         if (last != null) {
-            takeOver(last);
+            takeOver(last, "no other coordinator answers, and its log has long stood still");
         }
         return lookIn(silent) == null;
     }
@@ -198,8 +204,8 @@ final class Succession {
      * that replies that it is stuck, while its log moves, is working off a backlog.
      */
     private boolean isCutOff(Entry.Fence silent) {
-        return (health.hasHeard(silent) ? reachesWitnessOf(silent, peers::isAlive) : wasMuteFromTheStart(silent))
-                && !isBack(silent)
+        return (state.hasHeard(silent) ? reachesWitnessOf(silent, peers::isAlive) : wasMuteFromTheStart(silent))
+                && !challenge.keepsPromptly(silent)
                 && !peers.hasJustReplied(silent.address());
     }
 
@@ -224,15 +230,15 @@ final class Succession {
             after = lookIn(silent);
         } else if (head.sinceLogGrew().compareTo(QUIET) < 0) {
             if (isCutOff.getAsBoolean()) {
-                return outrun(silent);
+                return outrun(silent, CUT_OFF);
             }
             platform.sleep(QUIET.minusNanos(Math.min(QUIET.toNanos(), platform.nanoTime() - lookedNanos)));
             after = lookIn(silent);
         }
         if (after != null && after.slot() != before.slot()) {
-            health.wroteInSilence(silent);
+            state.wroteInSilence(silent);
         } else if (after != null && !mayServeOthers(silent)) {
-            takeOver(after);
+            takeOver(after, state.isOutdone(silent) ? "the store keeps it waiting, and is quick for this coordinator" : "it does not answer, and its log stands still");
             return lookIn(silent) == null;
         }
         return after == null;
@@ -240,14 +246,23 @@ final class Succession {
 
     /** A process that is cut off tries again and again, and so would meet any short pause of a working sequencer. */
     private boolean mayServeOthers(Entry.Fence silent) {
-        return (health.hasWrittenInSilence(silent) || !health.hasHeardItOrItsPredecessor(silent))
+        return (state.isMute(silent) || !state.hasHeardItOrItsPredecessor(silent))
                 && head.sinceLogGrew().compareTo(LONG_QUIET) < 0
                 && wasAloneLately();
     }
 
+    /** Whether this process misses all of several others, so that the fault is more likely its own. Reads nothing. */
+    private boolean missesAll() {
+        List<String> others = members.all().stream()
+                .map(Member::address)
+                .filter(address -> !address.equals(peers.self()))
+                .toList();
+        return others.size() > 1 && others.stream().allMatch(address -> peers.suspicion(address) >= 1);
+    }
+
     /** When its network is mended, one peer answers before the other, which says nothing against that one. */
     private boolean wasAloneLately() {
-        if (missesAll.getAsBoolean()) {
+        if (missesAll()) {
             aloneNanos = platform.nanoTime();
         }
         Long alone = aloneNanos;
@@ -261,13 +276,13 @@ final class Succession {
     }
 
     /** Takes the table from a sequencer whose log moves. Returns whether its term has ended. */
-    private boolean outrun(Entry.Fence silent) {
+    private boolean outrun(Entry.Fence silent, String reason) {
         for (int race = 0; race < FENCE_RACES; race++) {
-            TableState state = lookIn(silent);
-            if (state == null) {
+            TableState end = lookIn(silent);
+            if (end == null) {
                 return true;
             }
-            takeOver(state);
+            takeOver(end, reason);
         }
         return false;
     }
@@ -277,58 +292,33 @@ final class Succession {
      * happens once for each loss, and never to one that has led since, so the table does not go back and forth.
      */
     boolean deposeSilentSuccessor(Entry.Fence successor) {
-        long nowNanos = platform.nanoTime();
-        int pings =
-                health.hasLeftUnansweredSince(successor.address(), nowNanos - TIME_TO_BE_WITNESSED.toNanos()) ? 1 : 2;
-        if (!health.followsOneLostSince(successor, nowNanos - FAILOVER.toNanos())
-                || IntStream.range(0, pings).anyMatch(ping -> isBack(successor))) {
+        if (!state.hasLostOneWithin(FAILOVER)
+                || state.hasHeard(successor)
+                || IntStream.range(0, isSilent(successor.address()) ? 1 : 2).anyMatch(ping -> challenge.keepsPromptly(successor))) {
             return false;
         }
         try {
-            return Witnesses.of(table.storage(), successor).isEmpty() && outrun(successor);
+            return Witnesses.of(table.storage(), successor).isEmpty() && outrun(successor, "it has not answered since it followed a sequencer that was lost");
         } finally {
-            health.forgetLoss();
+            state.forgetLoss();
         }
     }
 
     /** Whether nobody has ever reached it, though there was time to, while this process reaches those it knew before. */
     private boolean wasMuteFromTheStart(Entry.Fence silent) {
-        Entry.Fence before = health.lastHeard();
+        Entry.Fence before = state.lastHeard();
         return before != null
-                && health.hasTriedSince(silent, platform.nanoTime() - TIME_TO_BE_WITNESSED.toNanos())
+                && state.hasBeenTriedFor(silent, TIME_TO_BE_WITNESSED)
                 && Witnesses.of(table.storage(), silent).isEmpty()
                 && Stream.concat(Witnesses.of(table.storage(), before).stream(), Stream.of(before.address()))
                         .filter(address -> !address.equals(silent.address()))
-                        .anyMatch(address -> canCall(address) && peers.isAlive(address));
-    }
-
-    private boolean isBack(Entry.Fence silent) {
-        boolean answers = keepsPromptly(silent);
-        if (answers) {
-            health.heard(silent);
-        }
-        return answers;
+                        .anyMatch(address -> peers.canCall(address) && peers.isAlive(address));
     }
 
     /** Another write is probably deposing it this moment, so the long wait for a ping comes last. */
     boolean isAliveAfterAll(Entry.Fence silent) {
-        return keepsPromptly(silent) || (lookIn(silent) != null && keeps(silent));
-    }
-
-    /** Whether it answers a ping, and any trouble that it reports would be this process's too. */
-    boolean keeps(Entry.Fence sequencer) {
-        return !challenge.awaitVerdict(sequencer.address(), peers.health(sequencer.address(), table.name()));
-    }
-
-    private boolean keepsPromptly(Entry.Fence sequencer) {
-        return !challenge.awaitVerdict(sequencer.address(), peers.promptHealth(sequencer.address(), table.name()));
-    }
-
-    /** The same for a sequencer that has replied that the store failed a request. */
-    boolean keepsAfterFailure(Entry.Fence sequencer) {
-        challenge.noteFailure(sequencer.address());
-        boolean isStoreless = peers.promptHealth(sequencer.address(), table.name()) == Health.STORELESS;
-        return !challenge.awaitVerdict(sequencer.address(), isStoreless ? Health.STORELESS : Health.STUCK);
+        return challenge.allowsTry(silent, peers.promptHealth(silent.address(), table.name()))
+                || (lookIn(silent) != null && challenge.allowsTry(silent, peers.health(silent.address(), table.name())));
     }
 
     private boolean answersPromptly(String address) {
@@ -338,9 +328,9 @@ final class Succession {
     /** A process that reaches nobody must assume that the fault is its own. */
     private boolean reachesWitnessOf(Entry.Fence silent, Predicate<String> answers) {
         // A coordinator that has just come back is no witness yet.
-        return Stream.concat(Witnesses.of(table.storage(), silent).stream(), Stream.ofNullable(health.formerAddress()))
+        return Stream.concat(Witnesses.of(table.storage(), silent).stream(), Stream.ofNullable(state.formerAddress()))
                 .distinct()
-                .filter(address -> canCall(address) && !address.equals(silent.address()))
+                .filter(address -> peers.canCall(address) && !address.equals(silent.address()))
                 .anyMatch(answers);
     }
 }
