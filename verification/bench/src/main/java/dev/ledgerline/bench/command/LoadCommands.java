@@ -1,6 +1,7 @@
 package dev.ledgerline.bench.command;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.history.History;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.LoadSettings.Removals;
 import dev.ledgerline.bench.parts.Drift;
@@ -42,6 +43,13 @@ final class LoadCommands {
                         "kill, freeze, cut-off, mute, deafen, slow, restart or join; the sequencer, a follower or all; as in kill:sequencer@165. Repeatable.")
         private List<String> faults = new ArrayList<>();
 
+        @Option(
+                names = "--baseline",
+                paramLabel = "FILE",
+                description =
+                        "The history.jsonl of the same load without a fault, against which to measure recovery too.")
+        private @Nullable Path baseline;
+
         Load(LoadSettings defaults) {
             this.load = new LoadOptions(defaults);
         }
@@ -65,7 +73,12 @@ final class LoadCommands {
         }
 
         final Job.Outcome runLoad(Workspace workspace, ClusterSettings settings) {
-            return Job.run(workspace, settings, load.settings(), output, out());
+            History without = baseline == null ? null : History.read(baseline);
+            Job.Outcome outcome = Job.run(workspace, settings, load.settings(), output, out());
+            if (without != null) {
+                outcome.printRecoveryAgainst(without, out());
+            }
+            return outcome;
         }
 
         @Override

@@ -28,7 +28,17 @@ import org.jspecify.annotations.Nullable;
 /** A whole load against a cluster on this machine: starts it, drives it, reports, and checks every answer. */
 public final class Job {
     /** A finished run. It is {@code right} if every request was answered, and rightly. */
-    public record Outcome(History history, List<Monitor.Sample> samples, long peakResidentBytes, boolean right) {}
+    public record Outcome(
+            History history,
+            List<FaultSchedule.Done> faults,
+            List<Monitor.Sample> samples,
+            long peakResidentBytes,
+            boolean right) {
+        /** See {@link Recovery#printAgainst}. */
+        public void printRecoveryAgainst(History baseline, PrintWriter out) {
+            faults.forEach(done -> new Recovery(history).printAgainst(baseline, describe(done), done.atMicros(), out));
+        }
+    }
 
     /** Time for the writers' threads to start before the first request is due. */
     private static final long LEAD_MILLIS = 1_000;
@@ -75,11 +85,11 @@ public final class Job {
             Report report = new Report(history);
             report.printFigures(out);
             for (FaultSchedule.Done done : faults) {
-                String event = "Fault " + done.fault() + " (coordinator " + done.coordinator() + ")";
-                new Recovery(history).print(event, done.atMicros(), out);
+                new Recovery(history).print(describe(done), done.atMicros(), out);
             }
             Lines.print(out, "%n%s", traffic);
             monitor.printTotals(out);
+            printTerms(cluster.log(), out);
             if (output != null) {
                 Lines.toFile(output.resolve("latency.csv"), report::printTimeline);
                 Lines.toFile(output.resolve("resources.csv"), monitor::printSamples);
@@ -98,8 +108,24 @@ public final class Job {
                         .skip(Math.max(0, log.size() - LOG_LINES_SHOWN))
                         .forEach(line -> Lines.print(out, "  %s", line));
             }
-            return new Outcome(history, monitor.samples(), cluster.peakResidentBytes(), right);
+            return new Outcome(history, faults, monitor.samples(), cluster.peakResidentBytes(), right);
         }
+    }
+
+    private static String describe(FaultSchedule.Done done) {
+        return "Fault " + done.fault() + " (coordinator " + done.coordinator() + ")";
+    }
+
+    /** A table that keeps its first sequencer has one. */
+    private static void printTerms(List<String> log, PrintWriter out) {
+        Lines.print(
+                out,
+                "Terms begun: %d",
+                log.stream().filter(line -> line.contains(" - Sequencing ")).count());
+        log.stream()
+                .filter(line -> line.contains(" - Took "))
+                .limit(LOG_LINES_SHOWN)
+                .forEach(line -> Lines.print(out, "  %s", line));
     }
 
     private static String takeTraffic(Workspace workspace) {

@@ -100,7 +100,8 @@ class BenchCommandTest {
 
         String report = job("--store=" + product.store(), "--output=" + folder.resolve("run"));
 
-        assertThat(report).contains("Small plans, worst class", "Merge of", "Peak RSS", "answers are right");
+        assertThat(report)
+                .contains("Small plans, worst class", "Merge of", "Peak RSS", "Terms begun: 1", "answers are right");
         assertThat(report).containsPattern("slowest 1% went.*\\R.* proof .* write +processor +send +rest");
         assertThat(Files.readString(folder.resolve("run/latency.csv"))).contains(",commit,");
         Path history = folder.resolve("run/history.jsonl");

@@ -38,6 +38,20 @@ class ReportTest {
     }
 
     @Test
+    void aFaultIsNotBlamedForWaitsThatARunWithoutItHasToo() {
+        steady(RequestClass.COMMIT, due -> due >= 18_000 && due < 30_000 ? 500 : 10);
+        History baseline = new History(RUN, List.copyOf(seen));
+        seen.clear();
+        steady(
+                RequestClass.COMMIT,
+                due -> due >= 20_000 && due < 22_000 ? 900 : due >= 19_000 && due < 32_000 ? 480 : 10);
+
+        assertThat(recovery()).contains("Commits, p99 within 200.0 ms: after 12.0 s");
+        assertThat(text(out -> new Recovery(history).printAgainst(baseline, "Fault", 20_000_000, out)))
+                .contains("Commits, waits as there: after 2.0 s (met");
+    }
+
+    @Test
     void aRelapseOrOneSlowClassOrGivingUpIsNoRecovery() {
         steady(RequestClass.COMMIT, due -> due >= 27_000 && due < 28_000 ? -1 : 10);
         steady(RequestClass.NEEDLE, due -> 10);
