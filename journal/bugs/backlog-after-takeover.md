@@ -12,7 +12,7 @@ its dead call another 250 ms. Each then read the log and the witnesses for itsel
 although the successor was known, and kept its thread until the successor had answered.
 
 **Fix** A call to a peer that has missed a ping since is given up at once. The waiting writes share one try at deposing
-(`Succession`). A repeat goes straight to a successor that is known, and waits without a thread, like a first attempt. A sequencer
+(`LoneTakeover`). A repeat goes straight to a successor that is known, and waits without a thread, like a first attempt. A sequencer
 that writes on while it is silent gets its last ping during the wait for a quiet log, and no longer after it. A follower then
 answered 130 to 170 commits in the half second after a takeover.
 

@@ -11,7 +11,7 @@ all of 40 s.
 fault it was.
 
 **Fix** A follower that hears nothing sends the sequencer a complaint. If that arrives, and the sequencer reaches neither the
-follower nor any other coordinator, it resigns and leaves the table alone for 2 s (`Muteness`). The script's commit was then
+follower nor any other coordinator, it resigns and leaves the table alone for 2 s (`Failover.onComplaint`). The script's commit was then
 acknowledged after 2.1 s, at a load average of 97 on 32 cores.
 
 **Test** `LivenessTest.ofTwoCoordinatorsASequencerThatHearsButIsNotHeardGivesTheTableUp` and

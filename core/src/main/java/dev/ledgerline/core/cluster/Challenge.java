@@ -36,6 +36,9 @@ final class Challenge {
     boolean givesUp(Entry.Fence sequencer, Health health) {
         if (health == Health.SILENT) {
             return true;
+        } else if (!table.head().peek().isSequencedBy(sequencer.term())) {
+            // Its term has ended, which one without its store cannot find out.
+            return health != Health.SOUND;
         } else if (health == Health.SOUND) {
             state.answeredAsSound(sequencer);
             return false;

@@ -57,7 +57,14 @@ final class Heirs {
     private volatile Entry.@Nullable Fence tried;
     private volatile long triedNanos;
 
-    Heirs(TableLog table, Peers peers, Members members, StoreProof proof, SequencerState state, TakeoverLog log, Failover.Line line) {
+    Heirs(
+            TableLog table,
+            Peers peers,
+            Members members,
+            StoreProof proof,
+            SequencerState state,
+            TakeoverLog log,
+            Failover.Line line) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();

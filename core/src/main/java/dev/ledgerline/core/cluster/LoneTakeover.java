@@ -1,11 +1,9 @@
 package dev.ledgerline.core.cluster;
 
-import dev.ledgerline.core.cluster.members.Member;
-import dev.ledgerline.core.cluster.members.Members;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.Witnesses;
@@ -15,11 +13,11 @@ import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,7 +69,11 @@ final class LoneTakeover {
     LoneTakeover(
             TableLog table,
             Peers peers,
-Members members, SequencerState state, Challenge challenge, TakeoverLog log, Failover.Line line) {
+            Members members,
+            SequencerState state,
+            Challenge challenge,
+            TakeoverLog log,
+            Failover.Line line) {
         this.table = table;
         this.head = table.head();
         this.platform = table.storage().platform();
@@ -238,7 +240,11 @@ Members members, SequencerState state, Challenge challenge, TakeoverLog log, Fai
         if (after != null && after.slot() != before.slot()) {
             state.wroteInSilence(silent);
         } else if (after != null && !mayServeOthers(silent)) {
-            takeOver(after, state.isOutdone(silent) ? "the store keeps it waiting, and is quick for this coordinator" : "it does not answer, and its log stands still");
+            takeOver(
+                    after,
+                    state.isOutdone(silent)
+                            ? "the store keeps it waiting, and is quick for this coordinator"
+                            : "it does not answer, and its log stands still");
             return lookIn(silent) == null;
         }
         return after == null;
@@ -294,11 +300,13 @@ Members members, SequencerState state, Challenge challenge, TakeoverLog log, Fai
     boolean deposeSilentSuccessor(Entry.Fence successor) {
         if (!state.hasLostOneWithin(FAILOVER)
                 || state.hasHeard(successor)
-                || IntStream.range(0, isSilent(successor.address()) ? 1 : 2).anyMatch(ping -> challenge.keepsPromptly(successor))) {
+                || IntStream.range(0, isSilent(successor.address()) ? 1 : 2)
+                        .anyMatch(ping -> challenge.keepsPromptly(successor))) {
             return false;
         }
         try {
-            return Witnesses.of(table.storage(), successor).isEmpty() && outrun(successor, "it has not answered since it followed a sequencer that was lost");
+            return Witnesses.of(table.storage(), successor).isEmpty()
+                    && outrun(successor, "it has not answered since it followed a sequencer that was lost");
         } finally {
             state.forgetLoss();
         }
@@ -318,7 +326,8 @@ Members members, SequencerState state, Challenge challenge, TakeoverLog log, Fai
     /** Another write is probably deposing it this moment, so the long wait for a ping comes last. */
     boolean isAliveAfterAll(Entry.Fence silent) {
         return challenge.allowsTry(silent, peers.promptHealth(silent.address(), table.name()))
-                || (lookIn(silent) != null && challenge.allowsTry(silent, peers.health(silent.address(), table.name())));
+                || (lookIn(silent) != null
+                        && challenge.allowsTry(silent, peers.health(silent.address(), table.name())));
     }
 
     private boolean answersPromptly(String address) {

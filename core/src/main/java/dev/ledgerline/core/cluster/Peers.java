@@ -1,6 +1,5 @@
 package dev.ledgerline.core.cluster;
 
-import java.util.function.Predicate;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.runtime.Pending;
@@ -8,6 +7,7 @@ import dev.ledgerline.core.sequence.Feed;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** How a coordinator reaches the others. Only speed depends on it: the store decides everything. */
 public interface Peers {

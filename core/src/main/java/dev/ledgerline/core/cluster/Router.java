@@ -118,7 +118,8 @@ public final class Router {
 
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated) {
         byte[] sealed = seal(sequencer, request, stated, null);
-        Pending<Reply> reply = Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed, failover.givingUp(sequencer)))
+        Pending<Reply> reply = Pending.begin(
+                        () -> peers.call(sequencer.address(), table.name(), sealed, failover.givingUp(sequencer)))
                 .map(message -> replyOf(sequencer.address(), message));
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
@@ -151,8 +152,7 @@ public final class Router {
 
     /** Answers an heir that asks whether this process misses the sequencer too, which takes no table. Null for any other message. */
     public static byte @Nullable [] secondOpinion(Peers peers, String table, byte[] message) {
-        Heirs.Motion motion =
-                Envelope.MESSAGE.isIntact(message) ? open(message).motion() : null;
+        Heirs.Motion motion = Envelope.MESSAGE.isIntact(message) ? open(message).motion() : null;
         if (motion == null || motion.isWilling() || motion.heir().equals(peers.self())) {
             return null;
         }
@@ -223,7 +223,7 @@ public final class Router {
         takeOver(seen, LoneTakeover.UNATTENDED);
     }
 
-    /** @param reason for the log */
+    /** The same, with a reason for the log. */
     public void takeOver(TableState seen, String reason) {
         failover.takeOver(seen, reason);
     }
@@ -263,7 +263,8 @@ public final class Router {
         public long call(String address, Heirs.Motion motion) {
             return replyOf(
                             address,
-                            peers.call(address, table.name(), seal(motion), failover.givingUpHeir()).finish())
+                            peers.call(address, table.name(), seal(motion), failover.givingUpHeir())
+                                    .finish())
                     .valueOrThrow()
                     .number();
         }
@@ -394,7 +395,9 @@ public final class Router {
             }
             unansweredNanos = Objects.requireNonNullElse(unansweredNanos, startNanos);
             // Behind a fence, the copy that it may hold can do nothing more, and sending another is safe.
-            boolean hasEnded = hasReplied ? failover.onStoreFailure(sequencer, startNanos) : failover.onNoAnswer(sequencer, startNanos);
+            boolean hasEnded = hasReplied
+                    ? failover.onStoreFailure(sequencer, startNanos)
+                    : failover.onNoAnswer(sequencer, startNanos);
             throw hasEnded ? new NotSequencerException() : outcomeUnknown(problem);
         }
     }

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.proof;
 
-import java.nio.ByteBuffer;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.store.CorruptException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

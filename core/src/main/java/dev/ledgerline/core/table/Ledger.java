@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -12,6 +11,7 @@ import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.FormerNames;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.Peers;
+import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.state.TableState;
@@ -80,7 +80,15 @@ public final class Ledger implements AutoCloseable {
                 resources,
                 catalog,
                 binding -> new OpenTable(
-                        root, binding, resources, clock, planner, peers, members, probe, () -> maxTailBytes(binding.name())));
+                        root,
+                        binding,
+                        resources,
+                        clock,
+                        planner,
+                        peers,
+                        members,
+                        probe,
+                        () -> maxTailBytes(binding.name())));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());

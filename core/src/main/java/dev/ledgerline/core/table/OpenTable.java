@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.VerifyReport;
@@ -13,6 +12,7 @@ import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.cluster.SharedJob;
+import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.core.cluster.WorkerLeases;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.disk.Resources;

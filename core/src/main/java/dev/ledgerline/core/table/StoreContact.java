@@ -1,7 +1,7 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.cluster.StoreProbe;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
@@ -102,7 +102,10 @@ final class StoreContact {
     }
 
     private boolean isAnyLogSilentFor(Duration period) {
-        return tables.awake().stream().map(OpenTable::log).anyMatch(table -> table.log().hasBeenSilentFor(period) || table.leadership().hasBeenStuckFor(period));
+        return tables.awake().stream()
+                .map(OpenTable::log)
+                .anyMatch(table -> table.log().hasBeenSilentFor(period)
+                        || table.leadership().hasBeenStuckFor(period));
     }
 
     private boolean hasPassed(Duration period, long sinceNanos) {

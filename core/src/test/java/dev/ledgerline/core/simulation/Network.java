@@ -1,9 +1,9 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cache.Owners;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.members.Members;

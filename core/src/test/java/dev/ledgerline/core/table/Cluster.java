@@ -2,12 +2,12 @@ package dev.ledgerline.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.condition.Condition;
@@ -215,6 +215,7 @@ final class Cluster implements AutoCloseable {
         boolean hearsPings = true;
         boolean isMendedJustInTime;
         int shortPings;
+        Predicate<Health> givesUpLastCall = health -> false;
         Duration feedPatience = Duration.ZERO;
 
         /** The peers that answer even a short ping. */
@@ -317,6 +318,12 @@ final class Cluster implements AutoCloseable {
         }
 
         @Override
+        public Pending<byte[]> call(String peer, String table, byte[] request, Predicate<Health> givesUp) {
+            givesUpLastCall = givesUp;
+            return call(peer, table, request);
+        }
+
+        @Override
         public void tell(String peer, String table, byte[] request) {
             complaintLink.carry(() -> at(peer).receive(table, request).finish());
         }
@@ -379,7 +386,8 @@ final class Cluster implements AutoCloseable {
             if (isMendedJustInTime) {
                 link = Delivery::arrive;
             }
-            return reports.getOrDefault(peer, isMendedJustInTime || prompt.contains(peer) ? Health.SOUND : Health.SILENT);
+            return reports.getOrDefault(
+                    peer, isMendedJustInTime || prompt.contains(peer) ? Health.SOUND : Health.SILENT);
         }
     }
 }

@@ -104,6 +104,19 @@ class SlowSequencerTest {
         assertThat(sequencer()).isEqualTo("slow");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STUCK", "STORELESS"})
+    void aCallGoesOnWaitingOnASlowStoreUntilItsTermEnds(Health report) {
+        follower.append(1);
+        slowDownWrites(follower, Duration.ofSeconds(1));
+        assertThat(follower.givesUpLastCall.test(report)).isFalse();
+
+        TableFixture.takeOver(cluster.start("third").table());
+        assertThat(sequencer()).isEqualTo("third");
+
+        assertThat(follower.givesUpLastCall.test(report)).isTrue();
+    }
+
     @Test
     void patienceDoublesWithEachRecentTerm() {
         beginTerms(2);

@@ -190,9 +190,9 @@ final class FailureDetector {
             if (reply != null) {
                 heard();
             }
-            boolean isOnlySlow = (failure instanceof CompletionException ? failure.getCause() : failure)
-                            instanceof TimeoutException
-                    && isAfter(heardNanos, clock.getAsLong() - limit.toNanos() / 2);
+            boolean isOnlySlow =
+                    (failure instanceof CompletionException ? failure.getCause() : failure) instanceof TimeoutException
+                            && isAfter(heardNanos, clock.getAsLong() - limit.toNanos() / 2);
             Answer answer = reply != null ? reply : isOnlySlow ? new Answer(Health.SOUND, null) : Answer.NONE;
             if (answer.process() == Health.SILENT && limit.equals(SILENCE)) {
                 missedPingNanos = clock.getAsLong();

@@ -1,12 +1,10 @@
 package dev.ledgerline.server.peer;
 
-import dev.ledgerline.core.cluster.Health;
-import java.util.function.Predicate;
-import dev.ledgerline.server.peer.FailureDetector.Answer;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.PeerRefusalException;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.Peers;
@@ -19,6 +17,7 @@ import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.server.http.HttpListener;
 import dev.ledgerline.server.http.MediaTypes;
+import dev.ledgerline.server.peer.FailureDetector.Answer;
 import dev.ledgerline.server.security.Tokens;
 import java.io.EOFException;
 import java.io.IOException;
@@ -34,6 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.CompletableResponseListener;
@@ -131,7 +131,12 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     /** Asks for a thread only once the peer seems lost. Calls to one that is merely slow would leave none for new writes. */
     private void watchPeer(
-            String address, String table, Predicate<Answer> isLost, CompletableFuture<Boolean> smooth, Duration after, long startNanos) {
+            String address,
+            String table,
+            Predicate<Answer> isLost,
+            CompletableFuture<Boolean> smooth,
+            Duration after,
+            long startNanos) {
         Runnable look = () -> {
             if (detector.of(address).hasMissedPingSince(startNanos)) {
                 smooth.complete(false);
@@ -142,7 +147,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
                     smooth.complete(false);
                 } else if (!smooth.isDone()) {
                     Duration pause = answer.healthFor(table) == Health.SOUND ? INTERVAL : VERDICTS_APART;
-watchPeer(address, table, isLost, smooth, pause, startNanos);
+                    watchPeer(address, table, isLost, smooth, pause, startNanos);
                 }
             });
         };
@@ -157,8 +162,9 @@ watchPeer(address, table, isLost, smooth, pause, startNanos);
             var unused = detector.of(address).ping().thenAccept(answer -> {
                 long nowNanos = System.nanoTime();
                 Pulse pulse = answer.pulse();
-                boolean mayBeAtIt =
-                        pulse == null ? answer.process() != Health.SILENT : pulse.calls().contains(id);
+                boolean mayBeAtIt = pulse == null
+                        ? answer.process() != Health.SILENT
+                        : pulse.calls().contains(id);
                 if (!mayBeAtIt && nowNanos - namedNanos > LOST_AFTER.toNanos()) {
                     abort(request, new IOException("the call or its reply was lost"));
                 } else if (!reply.isDone()) {
@@ -324,7 +330,11 @@ watchPeer(address, table, isLost, smooth, pause, startNanos);
     }
 
     private ContentResponse await(
-            String address, Predicate<Answer> isLost, Request request, CompletableFuture<ContentResponse> reply, long startNanos) {
+            String address,
+            Predicate<Answer> isLost,
+            Request request,
+            CompletableFuture<ContentResponse> reply,
+            long startNanos) {
         try (Trace.Span unused = Trace.enter(Phase.FORWARD)) {
             while (true) {
                 try {
@@ -333,7 +343,8 @@ watchPeer(address, table, isLost, smooth, pause, startNanos);
                     return reply.get(waitMillis, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException slow) {
                     // A new ping would take its whole time again, while the table has long had another sequencer.
-                    if ((detector.of(address).hasMissedPingSince(startNanos) || !isAliveOrAnswers(address, isLost, reply))
+                    if ((detector.of(address).hasMissedPingSince(startNanos)
+                                    || !isAliveOrAnswers(address, isLost, reply))
                             && !reply.isDone()) {
                         throw abandon(
                                 address,
@@ -350,8 +361,10 @@ watchPeer(address, table, isLost, smooth, pause, startNanos);
         }
     }
 
-    private boolean isAliveOrAnswers(String address, Predicate<Answer> isLost, CompletableFuture<ContentResponse> reply) {
-        return detector.of(address).ping()
+    private boolean isAliveOrAnswers(
+            String address, Predicate<Answer> isLost, CompletableFuture<ContentResponse> reply) {
+        return detector.of(address)
+                .ping()
                 .thenApply(answer -> !isLost.test(answer))
                 .applyToEither(reply.handle((content, failure) -> true), alive -> alive)
                 .join();

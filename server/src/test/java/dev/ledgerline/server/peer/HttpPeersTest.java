@@ -3,12 +3,10 @@ package dev.ledgerline.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.core.cluster.Health;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
+import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
@@ -46,6 +44,8 @@ import java.util.stream.Stream;
 import org.eclipse.jetty.client.HttpClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpPeersTest {
     private static final byte[] MESSAGE = {1, 2, 3};
@@ -128,7 +128,8 @@ class HttpPeersTest {
 
         Served.await("it answers", () -> peers.health(address, "good") == Health.SOUND);
         assertThat(peers.health(address, "sick")).isEqualTo(Health.STUCK);
-        assertThatThrownBy(() -> peers.call(address, "sick", MESSAGE, Health.STUCK::equals).finish())
+        assertThatThrownBy(() -> peers.call(address, "sick", MESSAGE, Health.STUCK::equals)
+                        .finish())
                 .hasMessageContaining("its store fails for this table");
     }
 
@@ -203,7 +204,8 @@ class HttpPeersTest {
             var unused = new Pings(http).ping(address, patience);
             assertThat(asked.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
 
-            awake.completeOnTimeout(null, patience.plus(FailureDetector.INTERVAL).toMillis(), TimeUnit.MILLISECONDS)
+            awake.completeOnTimeout(
+                            null, patience.plus(FailureDetector.INTERVAL).toMillis(), TimeUnit.MILLISECONDS)
                     .join();
 
             Served.await("it pings again", () -> pingsSent.get() == 2);
@@ -215,7 +217,8 @@ class HttpPeersTest {
     @Test
     void aPeerThatSaysItCannotSequenceIsGivenUpIfTheCallerAgrees() {
         String address = serve(HttpPeersTest::refuse, neverAnswered -> {});
-        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE, Health.STORELESS::equals).finish())
+        assertThatThrownBy(() -> peers.call(address, "t", MESSAGE, Health.STORELESS::equals)
+                        .finish())
                 .isInstanceOf(PeerUnreachableException.class);
     }
 
