@@ -22,8 +22,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The last resort of a {@link Failover}: this process takes the table without a second member's word.
@@ -34,7 +32,6 @@ import org.slf4j.LoggerFactory;
  * forth, but send their clients elsewhere.
  */
 final class LoneTakeover {
-    private static final Logger LOG = LoggerFactory.getLogger(LoneTakeover.class);
     static final Duration QUIET = Duration.ofMillis(250);
     /** Longer than a full collection of a small heap, or the pause with which a busy term begins. */
     private static final Duration LONG_QUIET = Duration.ofMillis(1500);

@@ -1,0 +1,51 @@
+# Slow is not dead
+
+## The problem
+
+A sequencer whose oldest slot had been in flight for a second called itself stuck. Followers then abandoned their calls, and took the table if its log stood still for 250 ms.
+The successor met the same load or the same store, cold. Single runs of 3f34d537 had eight terms in 72 s under merges with no fault, 417 needless terms among 539 tables on a saturated MinIO, and one under SlowDown.
+No takeover's reason was logged. What a process knew of a peer lay in three objects, and what it knew of a sequencer in five classes.
+
+## The rule
+
+| A ping shows | The sequencer says so when | It is given up |
+| --- | --- | --- |
+| nothing | | as before |
+| `STORELESS` | a log has waited 1 s, in which the store answered no read outside the tables, took no small write, and sent no SlowDown | once the follower's own write and read take a third of the time that it has waited |
+| `STUCK` | a log has waited 1 s with no small write and no SlowDown, or else 5 s | the same, if the follower has met no SlowDown for 1 s, and after 1 s doubled for each term of the last minute, up to 16 |
+
+A reply that the store failed a request counts as `STUCK`. Calls go on waiting until the verdict, or until their term has ended. Nothing changed on the wire, so 0.4.0 can be a peer, and judges by its own rule.
+A peer's pause of under a second now earns patience for all peers, since whoever inherits its load will pause as it did.
+
+| Option | Verdict |
+| --- | --- |
+| A longer fixed limit | No. A cut-off sequencer must be replaced in 3 s, of which a distant takeover needs 0.75 |
+| Only the follower's write as evidence | Not enough: beside a sequencer that is short of processor time, it is always quick. So the sequencer tries a write too |
+| "Quick" as a fixed 333 ms | No. On a store that stays slower, a cut-off sequencer would never be replaced |
+| Growing patience for `STORELESS` too | No. It would break the 3 s after a second fault |
+| A probe for each table | No. With 500 tables it would add 1,000 requests to a store that is already slow. One for the process makes at most about eight a second |
+| Timing alone under SlowDown | No. Where seven requests in ten are refused, some round is soon quick by luck. A SlowDown is an answer, so it is noted as a fact |
+
+These were decided by reasoning, and only the chosen rule was built. Its price: a slot that alone hangs, while the store takes other writes, holds its table for 5 s and more, where it was 1 s.
+
+## The shape
+
+| Part | Job |
+| --- | --- |
+| `FailureDetector` | one record for each peer: its silence, its pings, and its `Health` |
+| `SequencerState` | one state machine for each table, with its transitions in its comment |
+| `Failover` | takes all of a table's events, and acts through `Challenge`, `Heirs` and `LoneTakeover` |
+| `StoreContact`, `StoreProbe` | what a process says of itself, and the timed write |
+
+The code did not get shorter. `LoneTakeover` keeps every rule of the class before it, since each has a fault test behind it.
+
+Two mistakes on the way. Letting a write's ping clear a mute sequencer made a member whose network was just mended depose a working one, which `FailoverTest` caught.
+And since the machine keeps only the newest term, calls to a storeless sequencer whose term had ended would have waited for good. That was found by reading.
+
+## How it meets [tenures](tenures.md)
+
+It agrees that the verdict is about a process. `SILENT` and `STORELESS` name no table, and one probe serves all of a storeless peer's tables, so either could write a tenure's end record. `STUCK` is the case that revokes one term.
+It differs in two ways, which tenures must mend:
+
+- The detector goes by address, because a fence names nothing else. A restarted process is told apart when it disowns a term.
+- A table's machine still has timers: the length of a reported trouble, the 3 s after a loss, and those of `LoneTakeover`. The last judge by whether one log stands still, and a tenure needs that of all its logs.
