@@ -49,3 +49,8 @@ It differs in two ways, which tenures must mend:
 
 - The detector goes by address, because a fence names nothing else. A restarted process is told apart when it disowns a term.
 - A table's machine still has timers: the length of a reported trouble, the 3 s after a loss, and those of `LoneTakeover`. The last judge by whether one log stands still, and a tenure needs that of all its logs.
+
+## What was checked
+
+`SlowSequencerTest` has 16 cases on a manual clock. With the follower's verdict and the sequencer's excuse taken out, the 10 that should fail did.
+Nothing was timed. Neither the fault check nor the loads of the first section have been run on this code, so the 3 s and the gain in terms are not measured.
