@@ -53,4 +53,5 @@ It differs in two ways, which tenures must mend:
 ## What was checked
 
 `SlowSequencerTest` has 16 cases on a manual clock. With the follower's verdict and the sequencer's excuse taken out, the 10 that should fail did.
-Nothing was timed. Neither the fault check nor the loads of the first section have been run on this code, so the 3 s and the gain in terms are not measured.
+Nothing was timed, and the loads of the first section have not been run on this code. One fault check (MinIO, partitions, 150 s, seed 91002) was stopped after five minutes, before its verdict.
+So the 3 s and the gain in terms are not measured. `SimulationTest` has not run to its end either.
