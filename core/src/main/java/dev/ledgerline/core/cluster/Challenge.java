@@ -44,14 +44,13 @@ final class Challenge {
             return false;
         }
         Duration waited = state.reportedTrouble(sequencer, false);
-        // One that is cut off must be replaced in time, however many were before it.
-        if ((health == Health.STORELESS || waited.compareTo(state.patience()) >= 0) && isFaster(health, waited)) {
+        if (isFaster(health, waited)) {
             state.outdone(sequencer);
         }
         return state.isOutdone(sequencer);
     }
 
-    /** The same for an heir that is asked from now on. It has no term to lose, and so gets no more patience. */
+    /** The same for an heir that is asked from now on. */
     Predicate<Health> ofHeir() {
         long askedNanos = platform.nanoTime();
         return health -> {

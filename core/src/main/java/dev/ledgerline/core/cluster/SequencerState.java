@@ -3,8 +3,6 @@ package dev.ledgerline.core.cluster;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * (a term begins)          NEW
  * any                      SOUND     it carries a request out; or it answers a ping as sound, and has failed no request
  * NEW, SOUND, SILENT, MUTE TROUBLED  it answers, and reports trouble with the store
- * TROUBLED                 OUTDONE   its {@linkplain #patience patience} is over, and this process's own write was quick
+ * TROUBLED                 OUTDONE   this process's own write took a third of the time that it has waited
  * OUTDONE                  TROUBLED  it reports trouble after a long gap, so the count begins again
  * NEW, SOUND, TROUBLED     SILENT    a call or a ping goes unanswered
  * NEW, SOUND, SILENT       MUTE      its log grows while it does not answer
@@ -37,9 +35,6 @@ final class SequencerState {
 
     /** Reports that lie further apart are of different troubles. */
     private static final Duration FORGOTTEN_AFTER = Duration.ofMillis(2500);
-
-    private static final Duration RECENT = Duration.ofMinutes(1);
-    private static final int MOST_DOUBLINGS = 4;
 
     private enum Phase {
         NEW,
@@ -73,7 +68,6 @@ final class SequencerState {
     }
 
     private final Platform platform;
-    private final Deque<Long> beginningsNanos = new ArrayDeque<>();
     private final Map<String, Long> unansweredNanos = new HashMap<>();
     private @Nullable Term newest;
     private Entry.@Nullable Fence heard;
@@ -86,7 +80,7 @@ final class SequencerState {
         this.platform = platform;
     }
 
-    /** Counts its term if that is new, and returns for how long this process has known of it. */
+    /** Returns for how long this process has known of it. */
     synchronized Duration saw(Entry.Fence sequencer) {
         return since(termOf(sequencer).seenNanos);
     }
@@ -163,12 +157,6 @@ final class SequencerState {
         lostNanos = null;
     }
 
-    /** For how long a sequencer may be {@link Health#STUCK}: twice as long for each term of the last minute. */
-    synchronized Duration patience() {
-        beginningsNanos.removeIf(begun -> hasPassed(RECENT, begun));
-        return REPORTED_AFTER.multipliedBy(1L << beginningsNanos.size());
-    }
-
     /** Whether it is silent, mute or outdone. */
     synchronized boolean isSuspect(Entry.Fence sequencer) {
         Phase phase = termOf(sequencer).phase;
@@ -228,15 +216,7 @@ final class SequencerState {
             return known;
         }
         Term term = new Term(sequencer, platform.nanoTime());
-        // The first that this process sees may be of any age.
-        long begun = known == null ? 0 : sequencer.ordinal() - known.fence.ordinal();
-        for (long i = 0; i < Math.min(begun, MOST_DOUBLINGS); i++) {
-            beginningsNanos.add(term.seenNanos);
-        }
-        while (beginningsNanos.size() > MOST_DOUBLINGS) {
-            beginningsNanos.remove();
-        }
-        if (begun >= 0) {
+        if (known == null || sequencer.ordinal() >= known.fence.ordinal()) {
             newest = term;
         }
         return term;

@@ -116,12 +116,17 @@ final class Network {
 
             @Override
             public Pending<byte[]> call(String address, String table, byte[] request) {
+                return call(address, table, request, health -> false);
+            }
+
+            @Override
+            public Pending<byte[]> call(String address, String table, byte[] request, Predicate<Health> givesUp) {
                 return Pending.done(Network.this.call(
                         machine,
                         coordinators.get(address),
                         PING,
                         Integer.MAX_VALUE,
-                        sequencing(table),
+                        ledger -> !givesUp.test(healthOf(ledger, table)),
                         ledger -> ledger.receive(table, request).finish()));
             }
 
@@ -185,12 +190,7 @@ final class Network {
             public Health health(String address, String table) {
                 scheduler.await(world.faults.latency(false), "ping");
                 Coordinator to = coordinators.get(address);
-                if (!answers(machine, to, ledger -> true)) {
-                    return Health.SILENT;
-                } else if (!to.ledger.canRead()) {
-                    return Health.STORELESS;
-                }
-                return to.ledger.stuckTables().contains(table) ? Health.STUCK : Health.SOUND;
+                return answers(machine, to, ledger -> true) ? healthOf(to.ledger, table) : Health.SILENT;
             }
         };
     }
@@ -226,8 +226,11 @@ final class Network {
         return reply;
     }
 
-    private static Predicate<Ledger> sequencing(String table) {
-        return ledger -> ledger.canRead() && !ledger.stuckTables().contains(table);
+    private static Health healthOf(Ledger ledger, String table) {
+        if (!ledger.canRead()) {
+            return Health.STORELESS;
+        }
+        return ledger.stuckTables().contains(table) ? Health.STUCK : Health.SOUND;
     }
 
     private <T> T call(

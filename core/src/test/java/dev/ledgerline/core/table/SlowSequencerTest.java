@@ -117,33 +117,11 @@ class SlowSequencerTest {
         assertThat(follower.givesUpLastCall.test(report)).isTrue();
     }
 
-    @Test
-    void patienceDoublesWithEachRecentTerm() {
-        beginTerms(2);
-        follower.reports.put("slow", Health.STUCK);
-
-        watch(12);
-        assertThat(sequencer()).isEqualTo("slow");
-
-        watch(1);
-        assertThat(sequencer()).isEqualTo("follower");
-    }
-
-    @Test
-    void termsOfOverAMinuteAgoEarnNone() {
-        beginTerms(2);
-        cluster.clock.advance(Duration.ofMinutes(1));
-        follower.reports.put("slow", Health.STUCK);
-
-        watch(1);
-
-        assertThat(sequencer()).isEqualTo("follower");
-    }
-
-    @Test
-    void norDoesASequencerThatIsCutOffFromTheStoreGetAny() {
+    @ParameterizedTest
+    @EnumSource(names = {"STUCK", "STORELESS"})
+    void recentTakeoversDoNotDelayTheNext(Health report) {
         beginTerms(4);
-        follower.reports.put("slow", Health.STORELESS);
+        follower.reports.put("slow", report);
 
         watch(1);
 
