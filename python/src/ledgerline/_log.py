@@ -2,13 +2,14 @@
 
 import json
 from collections.abc import Iterator, Sequence
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any
 
 import pyarrow as pa
 
 from ._routes import TableRoutes, target
 from ._transport import Request, is_json
+from .errors import BadRequestError
 from .records import Change, Commit, DataFile
 
 _ARROW = {"Accept": "application/vnd.ledgerline.plan+arrow"}
@@ -16,6 +17,20 @@ _KNOWS_CHECKSUMS = {"Ledgerline-Features": "checksums"}
 _KNOWS_VECTORS = {"Ledgerline-Features": "deletion-vectors,checksums"}
 _END_OF_ARROW = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 _VERSIONS_PER_REPLY = 100
+
+
+def described_at(
+    routes: TableRoutes, version: int | None, tag: str | None, timestamp: str | datetime | None
+) -> dict[str, Any]:
+    """The table as it is at the version that is named, or at the newest."""
+    if sum(each is not None for each in (version, tag, timestamp)) > 1:
+        raise BadRequestError("Give only one of 'version', 'tag' and 'timestamp'.")
+    if isinstance(timestamp, datetime):
+        if timestamp.utcoffset() is None:
+            raise BadRequestError("'timestamp' needs a time zone. Give it one, such as tzinfo=datetime.UTC.")
+        timestamp = timestamp.astimezone(UTC).isoformat()
+    route = target("", version=version, tag=tag, timestamp=timestamp)
+    return dict(routes.send(Request("GET", route, is_whole=is_json)).json())
 
 
 def plan(

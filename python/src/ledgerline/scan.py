@@ -4,7 +4,7 @@ import tempfile
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
@@ -25,9 +25,8 @@ class Scan:
     """Comes from `Table.scan`, planned already. Every way to read it gives the same rows, in no promised order."""
 
     def __init__(
-        self, routes: TableRoutes, where: str | None, version: int | None, columns: Sequence[str] | None
+        self, routes: TableRoutes, where: str | None, table: dict[str, Any], columns: Sequence[str] | None
     ) -> None:
-        table = routes.describe(version)
         known = columns_of(table)
         shown = known if columns is None else [find(known, name) for name in columns]
         if not shown or len({column.name for column in shown}) < len(shown):

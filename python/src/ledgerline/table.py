@@ -1,6 +1,7 @@
 """One table."""
 
 from collections.abc import Iterator, Sequence
+from datetime import datetime
 
 import pyarrow as pa
 
@@ -40,10 +41,16 @@ class Table:
         return _append.append(self._routes, as_arrow(rows), {"app": app, "epoch": epoch, "author": author})
 
     def scan(
-        self, where: str | None = None, version: int | None = None, *, columns: Sequence[str] | None = None
+        self,
+        where: str | None = None,
+        version: int | None = None,
+        *,
+        columns: Sequence[str] | None = None,
+        tag: str | None = None,
+        timestamp: str | datetime | None = None,
     ) -> Scan:
-        """Plans a read of the rows that match a SQL condition, at the newest version unless one is given."""
-        return Scan(self._routes, where, version, columns)
+        """A read of the rows that match a SQL condition, at the newest version unless one is given in some way."""
+        return Scan(self._routes, where, _log.described_at(self._routes, version, tag, timestamp), columns)
 
     def files(
         self,

@@ -59,7 +59,7 @@ class PythonPackageIT {
         List<Run> suites = new ArrayList<>();
         for (String tests : List.of(
                 "test_table",
-                "test_keys test_members",
+                "test_keys test_members test_scan",
                 "test_vectors test_changed_rows",
                 "test_crc32c test_stores.DirectoryTest",
                 "test_stores.S3Test")) {
