@@ -59,6 +59,7 @@ public final class Report {
                     merge.planSeconds(),
                     merge.commitSeconds());
         }
+        MergePhases.print(history, out);
         Breakdown.print(measured, 1, out);
         Breakdown.print(measured, 100, out);
         if (load.hasOverload()) {

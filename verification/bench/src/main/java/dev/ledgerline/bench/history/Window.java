@@ -21,7 +21,7 @@ public record Window(String name, long fromMicros, long toMicros) {
         return new Window("Window", micros(parts.group(1)), micros(parts.group(2)));
     }
 
-    static Window measured(History history) {
+    public static Window measured(History history) {
         return new Window("Measured", history.header().load().warmUp().toMillis() * 1_000, Long.MAX_VALUE);
     }
 

@@ -6,6 +6,7 @@ import dev.ledgerline.bench.history.History;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.Recovery;
 import dev.ledgerline.bench.history.Report;
+import dev.ledgerline.bench.history.Window;
 import dev.ledgerline.bench.load.Fleet;
 import dev.ledgerline.bench.load.LoadGenerator;
 import dev.ledgerline.bench.load.Session;
@@ -16,6 +17,7 @@ import dev.ledgerline.bench.rig.CpuSet;
 import dev.ledgerline.bench.rig.FaultSchedule;
 import dev.ledgerline.bench.rig.Monitor;
 import dev.ledgerline.bench.rig.RelayedStore;
+import dev.ledgerline.bench.rig.TimeUse;
 import dev.ledgerline.bench.rig.Workspace;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -65,6 +67,7 @@ public final class Job {
             PrintWriter out) {
         try (Session session = cluster.newSession(load);
                 Monitor monitor = new Monitor(cluster, workspace, session);
+                TimeUse timeUse = new TimeUse(cluster, workspace, settings.cores(), session::nowMicros);
                 Threads timers = new Threads("job")) {
             describe(session.model().spec(), workspace, settings, out);
             Duration lead = Duration.ofMillis(LEAD_MILLIS + load.writers());
@@ -84,6 +87,14 @@ public final class Job {
             String traffic = takeTraffic(workspace);
             Report report = new Report(history);
             report.printFigures(out);
+            List<Window> windows = Window.aroundMerges(history);
+            for (Window window : windows) {
+                report.printWindow(window, out);
+                timeUse.print(window, out);
+            }
+            if (windows.isEmpty()) {
+                timeUse.print(Window.measured(history), out);
+            }
             for (FaultSchedule.Done done : faults) {
                 new Recovery(history).print(describe(done), done.atMicros(), out);
             }

@@ -105,11 +105,20 @@ public final class Cluster implements AutoCloseable {
     }
 
     private void start(int index) {
-        CpuSet cores = settings.cores().share(index, network.attachments().size());
+        CpuSet cores = coresOf(index);
         started.put(
                 index,
                 new CoordinatorProcess(
                         workspace, settings, cores, network.attachments().get(index)));
+    }
+
+    CpuSet coresOf(int index) {
+        return settings.cores().share(index, network.attachments().size());
+    }
+
+    Map<Integer, ProcessHandle> processes() {
+        return started.keySet().stream().collect(Collectors.toMap(index -> index, index -> coordinator(index)
+                .handle()));
     }
 
     private CoordinatorProcess coordinator(int index) {

@@ -63,6 +63,10 @@ final class Minio {
         return address;
     }
 
+    ProcessHandle handle() {
+        return process.toHandle();
+    }
+
     void stop() {
         process.destroy();
         Launcher.awaitExit(process, Duration.ofSeconds(30));

@@ -54,12 +54,18 @@ public final class Programs {
 
     /** A field of Linux's {@code /proc/PID/status}; empty on other systems, and once the process has ended. */
     static Optional<String> status(ProcessHandle process, String field) {
-        try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(process.pid()), "status"))) {
-            return lines.filter(line -> line.startsWith(field + ":"))
-                    .map(line -> line.substring(field.length() + 1).strip())
-                    .findFirst();
-        } catch (IOException | UncheckedIOException e) {
-            return Optional.empty();
+        return linesIfPresent(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+                .filter(line -> line.startsWith(field + ":"))
+                .map(line -> line.substring(field.length() + 1).strip())
+                .findFirst();
+    }
+
+    /** A file under {@code /proc}; empty on other systems, and once its process or thread has ended. */
+    static List<String> linesIfPresent(Path file) {
+        try {
+            return Files.readAllLines(file);
+        } catch (IOException e) {
+            return List.of();
         }
     }
 

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class RelayedStore {
 
     private final Profile profile;
     private final Path data;
+    private final Map<String, ProcessHandle> processes;
     private final InetSocketAddress serverAddress;
     private final InetSocketAddress address = Loopback.freeAddress();
 
@@ -93,7 +95,9 @@ public final class RelayedStore {
                 "--listen=" + Loopback.hostAndPort(address),
                 "--to=" + Loopback.hostAndPort(server.address())));
         Path log = workspace.newFolder("relay").resolve("log");
-        Loopback.awaitAnswer("The relay", workspace.start(cores.pin(relay), log), log, address, Relay.REPORT_PATH);
+        Process relaying = workspace.start(cores.pin(relay), log);
+        Loopback.awaitAnswer("The relay", relaying, log, address, Relay.REPORT_PATH);
+        this.processes = Map.of("MinIO", server.handle(), "relay", relaying.toHandle());
         Minio.connectThisProcess(address);
     }
 
@@ -109,6 +113,10 @@ public final class RelayedStore {
         } finally {
             Minio.connectThisProcess(address);
         }
+    }
+
+    Map<String, ProcessHandle> processes() {
+        return processes;
     }
 
     public Profile profile() {
