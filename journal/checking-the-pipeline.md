@@ -25,7 +25,7 @@ delete can see a version a moment before coordinators do; the alternative is tha
 Each guard was taken out by itself, and the forced races were run. At first 25 of 45 removals broke none of them. The
 most surprising was the successor's deletion of the marker: every test's successor had probed first, and so deleted it as a
 reader. For the same reason the test of a late fence no longer reached the feed. Now each removal breaks the test beside it.
-The tests are in `PipelineRacesTest` (P), `TakeoverRacesTest` (T), `FeedRacesTest` (F), `MarkerTest` (M) and `HedgedCreateTest` (H).
+The tests are in `PipelineRacesTest` (P), `TakeoverRacesTest` (T), `FeedRacesTest` (F), `TermProofTest` (M) and `HedgedCreateTest` (H).
 
 | Trap | Guard | Test |
 | --- | --- | --- |

@@ -11,7 +11,7 @@ With a hundred tables, each written once a second, commits backed up for 7 s wit
 
 **Fix** In a small process, and for 3 s after any log's call has had to queue, a check is repeated only after twice its usual time or 75 ms, and overlapping ones begin at least 30 ms apart. Which checks count as a proof is unchanged.
 
-**Test** `MarkerTest.aSmallProcessDoesNotAskAgainWhileAnAnswerIsBarelyLate` and `ScarcityTest`.
+**Test** `SharedReadTest.aBarelyLateReadIsRepeatedOnlyWithRoomAndWhereTimesVary` and `ScarcityTest`.
 
 **Runs** Three coordinators shared ten cores of an overloaded machine with a MinIO that kept its files in memory. Each of a hundred tables got a commit a second, from a client that moves on after a second. Each row is one run.
 

@@ -119,7 +119,7 @@ public final class Terms {
     }
 
     /** For a term that is known to have begun. */
-    long firstSlotOf(long ordinal) {
+    public long firstSlotOf(long ordinal) {
         Long first = find(ordinal);
         if (first == null) {
             throw CorruptException.missing(SlotName.ofFence(ordinal).objectName());

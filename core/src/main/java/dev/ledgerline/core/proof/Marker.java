@@ -11,18 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Marker {
     private final Log log;
-    private final SharedChecks<Entry.Fence> checks;
-    private final SharedChecks<Entry.Fence>.Check existence;
-    private final SharedChecks<Entry.Fence>.Check noEnd;
-
     private volatile Entry.@Nullable Fence gone;
 
-    public Marker(Log log, SharedChecks<Entry.Fence> checks) {
+    public Marker(Log log) {
         this.log = log;
-        this.checks = checks;
-        this.existence = checks.newCheck(term -> lasts(term, log::hasMarker));
-        this.noEnd =
-                checks.newCheck(term -> lasts(term, number -> !log.markers().hasEnded(number)));
     }
 
     /** Whether reads may take the word of the term's sequencer without a probe, for all that this process knows. */
@@ -40,6 +32,16 @@ public final class Marker {
         return lasts(term, log::isUnended);
     }
 
+    /** One half of {@link #exists}. */
+    boolean isStored(Entry.Fence term) {
+        return lasts(term, log::hasMarker);
+    }
+
+    /** The other half. */
+    boolean hasNoEnd(Entry.Fence term) {
+        return lasts(term, number -> !log.markers().hasEnded(number));
+    }
+
     private boolean lasts(Entry.Fence term, LongPredicate question) {
         if (!isGone(term) && question.test(term.term())) {
             return true;
@@ -49,17 +51,12 @@ public final class Marker {
     }
 
     /** Asks the store for the next term's fence, since a copy by hand can bring a marker back. That then counts as gone. */
-    public boolean isOfLastTerm(Entry.Fence term) {
+    boolean isOfLastTerm(Entry.Fence term) {
         if (log.terms().readFence(term.ordinal() + 1) == null) {
             return true;
         }
         gone = term;
         return false;
-    }
-
-    /** Like {@link #exists}, by a read that others share. */
-    public SharedChecks<Entry.Fence>.Proof beginProof(Entry.Fence term, SharedChecks.Haste haste) {
-        return checks.newProof(term, haste).require(existence).require(noEnd);
     }
 
     /** Ends the term, so that no later read takes its sequencer's word. */

@@ -2,6 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.io.SharedRead;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -14,9 +15,9 @@ import dev.ledgerline.core.proof.Audit;
 import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.proof.Marker;
-import dev.ledgerline.core.proof.ReadProofs;
 import dev.ledgerline.core.proof.SetBackCheck;
-import dev.ledgerline.core.proof.SharedChecks;
+import dev.ledgerline.core.proof.TermProof;
+import dev.ledgerline.core.proof.TermProof.Claim;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
@@ -52,7 +53,7 @@ public final class Head {
     private final History history;
     private final Leadership leadership;
     private final Marker marker;
-    private final ReadProofs proofs;
+    private final TermProof proofs;
     private final Fences fences;
     private final LogCheck check;
     private final Audit audit;
@@ -95,10 +96,8 @@ public final class Head {
         this.leadership = leadership;
         this.check = new LogCheck(storage, log, history);
         this.audit = new Audit(log, history, check);
-        SharedChecks<Entry.Fence> checks =
-                new SharedChecks<>(platform, storage.resources().io()::isScarce);
-        this.marker = new Marker(log, checks);
-        this.proofs = new ReadProofs(log, checks, marker, this::peek);
+        this.marker = new Marker(log);
+        this.proofs = new TermProof(storage, log, marker, check);
         this.fences = new Fences(log, platform, check, this::lookNow);
         this.reader = new TailReader(storage, log, history, leadership, check, marker, setBack);
         this.watermark = new HighWatermark(
@@ -145,20 +144,19 @@ public final class Head {
         TableState known = peek();
         Entry.Fence term = known.sequencer();
         if (term != null && marker.isInForce(term) && !check.isStopped()) {
-            ReadProofs.Proof proof = proofs.begin(term);
-            try {
-                long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
-                TableState likely = peek();
-                if (last >= 0 && likely.slot() >= last) {
-                    proof.coverState();
+            long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
+            TableState likely = peek();
+            if (last >= 0 && likely.slot() >= last && term.equals(likely.sequencer())) {
+                SharedRead.Wait proof = proofs.begin(TermProof.Purpose.READ, new Claim(term, LogCheck.lastOf(likely)));
+                try {
                     Supplier<T> outcome = outcomeOf(work, likely);
                     if (Trace.get(Phase.PROOF, proof::await)) {
                         proven.accept(likely);
                         return outcome.get();
                     }
+                } finally {
+                    proof.cancel();
                 }
-            } finally {
-                proof.cancel();
             }
         }
         if (triesNextTerm && term != null && term.marked() && Trace.get(Phase.PROOF, () -> outlasts.test(term))) {
@@ -167,7 +165,8 @@ public final class Head {
         if (term != null && isOwnEndInDirectory(known)) {
             long begunBefore = proofs.begunInTurn();
             Supplier<T> outcome = outcomeOf(work, known);
-            if (Trace.get(Phase.PROOF, () -> proofs.holdsInTurn(begunBefore, term, known))) {
+            if (Trace.get(
+                    Phase.PROOF, () -> proofs.holdsInTurn(begunBefore, new Claim(term, LogCheck.lastOf(known))))) {
                 proven.accept(known);
                 return outcome.get();
             }
@@ -370,6 +369,10 @@ public final class Head {
         if (!replace(history.newest(List.of(), Set.of()))) {
             reload();
         }
+    }
+
+    TermProof proof() {
+        return proofs;
     }
 
     Marker marker() {

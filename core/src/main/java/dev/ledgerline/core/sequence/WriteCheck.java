@@ -8,11 +8,12 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.proof.Marker;
-import dev.ledgerline.core.proof.SharedChecks;
-import java.util.List;
-import java.util.Objects;
+import dev.ledgerline.core.proof.TermProof;
+import dev.ledgerline.core.proof.TermProof.Claim;
+import dev.ledgerline.core.proof.TermProof.Purpose;
+import dev.ledgerline.core.proof.TermProof.Question;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Tells whether a sequencer may answer. Its writes succeed even once it has been deposed, and nothing shows when one lands
@@ -26,17 +27,11 @@ final class WriteCheck {
     private final Marker marker;
     private final Entry.Fence term;
     private final SlotId fence;
-    private final boolean isCondemned;
-    private final SharedChecks<Entry.Fence> shared;
-
-    /** The checks ask about this slot, so that one read serves all writes in flight. */
-    private final AtomicReference<SlotId> newestConfirmed;
-
-    /** What {@link #lookForDamage} asks, hedged so that the slowest of them seldom outlasts the write. */
-    private final List<SharedChecks<Entry.Fence>.Check> soundness;
+    private final TermProof proof;
+    private final Purpose afterWrite;
 
     WriteCheck(Storage storage, Log log, Head head, Entry.Fence term, SlotId fence, boolean isCondemned) {
-        this.isCondemned = isCondemned;
+        this.afterWrite = isCondemned ? Purpose.AFTER_CONDEMNED_WRITE : Purpose.AFTER_WRITE;
         this.isRemote = storage.store().isRemote();
         this.log = log;
         this.head = head;
@@ -44,15 +39,7 @@ final class WriteCheck {
         this.marker = head.marker();
         this.term = term;
         this.fence = fence;
-        this.newestConfirmed = new AtomicReference<>(fence);
-        this.shared = new SharedChecks<>(storage.platform(), storage.resources().io()::isScarce);
-        this.soundness = List.of(
-                shared.newCheck(same -> log.binding().isKept()),
-                shared.newCheck(same -> log.holds(newestConfirmed())),
-                shared.newCheck(same ->
-                        log.isStored(Math.max(fence.number(), newestConfirmed().number() - 1))),
-                shared.newCheck(same -> !log.terms().isReplaced(term.ordinal())),
-                shared.newCheck(same -> marker.isOfLastTerm(term)));
+        this.proof = head.proof();
     }
 
     /**
@@ -87,17 +74,14 @@ final class WriteCheck {
     }
 
     private boolean leadsAfter(SlotId confirmed, Runnable write) {
+        Claim claim = new Claim(term, confirmed);
         AtomicBoolean isMarked = new AtomicBoolean();
         check.together(
                 () -> {
                     write.run();
-                    isMarked.set(isMarked());
+                    isMarked.set(refuted(afterWrite, claim).isEmpty());
                 },
-                () -> {
-                    if (!isRemote || !seemsSound(confirmed)) {
-                        lookForDamage(confirmed);
-                    }
-                });
+                () -> stopIfDamaged(refuted(Purpose.BESIDE_WRITE, claim), confirmed));
         check.requireRunning();
         if (log.binding().hasEnded()) {
             throw new TableEndedException(log.binding().name());
@@ -105,45 +89,22 @@ final class WriteCheck {
         return isMarked.get() && !marker.isGone(term);
     }
 
-    private SlotId newestConfirmed() {
-        return Objects.requireNonNull(newestConfirmed.get());
+    /** A shared read that fails does not say why, and may have been about a later slot. */
+    private Set<Question> refuted(Purpose purpose, Claim claim) {
+        return isRemote && proof.begin(purpose, claim).await() ? Set.of() : proof.refuted(purpose, claim);
     }
 
-    private boolean seemsSound(SlotId confirmed) {
-        newestConfirmed.accumulateAndGet(confirmed, (known, own) -> own.number() > known.number() ? own : known);
-        SharedChecks<Entry.Fence>.Proof proof = shared.newProof(term, SharedChecks.Haste.BESIDE_WRITE);
-        soundness.forEach(proof::require);
-        return proof.await();
-    }
-
-    private void lookForDamage(SlotId confirmed) {
-        check.together(
-                // Whatever this finds, the binding remembers.
-                log.binding()::isKept,
-                () -> check.requireBase(confirmed),
-                () -> {
-                    // A restore by hand spares a slot that lands between its listing and its deletes.
-                    if (confirmed.number() > fence.number()) {
-                        check.requireBase(new SlotId(confirmed.number() - 1, null));
-                    }
-                },
-                () -> {
-                    // A copy by hand that overwrites the fence spares this term's slots, but hides them from a replay.
-                    if (log.terms().isReplaced(term.ordinal())) {
-                        check.require(fence);
-                    }
-                },
-                () -> marker.isOfLastTerm(term));
-    }
-
-    private boolean isMarked() {
-        if (isCondemned) {
-            return check.allOf(() -> marker.exists(term), () -> !log.binding().hasSuccessor());
+    /** The binding and the marker remember the other answers themselves. */
+    private void stopIfDamaged(Set<Question> refuted, SlotId confirmed) {
+        if (refuted.contains(Question.HAS_SLOT)) {
+            check.requireBase(confirmed);
         }
-        return (isRemote
-                        && marker.beginProof(term, SharedChecks.Haste.AFTER_WRITE)
-                                .await())
-                || marker.exists(term);
+        if (refuted.contains(Question.HAS_SLOT_BEFORE)) {
+            check.requireBase(new SlotId(confirmed.number() - 1, null));
+        }
+        if (refuted.contains(Question.HAS_OWN_FENCE)) {
+            check.require(fence);
+        }
     }
 
     private boolean awaitVerdict(TableState result) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a commit and a read ask of the store, on a quiet table. In a directory every request is made in turn. */
 class StoreRequestsTest {
-    /** Long enough for each shared check to be hedged, once. */
+    /** It never varies, so nothing is hedged. */
     private static final Duration ROUND_TRIP = Duration.ofMillis(15);
 
     /** The fake store makes a ranged read of a size and a read, so that counts as the first alone. */
@@ -46,8 +46,8 @@ class StoreRequestsTest {
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
     @CsvSource({
-        "sequencer,true,0,10,1",
-        "follower,true,0,10,1",
+        "sequencer,true,0,5,1",
+        "follower,true,0,5,1",
         "follower,true,5,5,1",
         "sequencer,false,0,5,5",
         "follower,false,0,6,6",

@@ -15,12 +15,14 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Schedules one process's calls to distant stores by their {@link IoClass}: it queues them for {@link Connections}, paces
- * the background from a {@link ByteBudget}, and sends a small call again if it is late. Any call may throw {@link
- * NoAnswerException}. Thread-safe.
+ * the background from a {@link ByteBudget}, and sends a small call again if it is late. Questions that many ask are
+ * hedged by being {@linkplain #share shared}. Any call may throw {@link NoAnswerException}. Thread-safe.
  */
 public final class IoScheduler {
     /** A larger call is not sent twice. */
@@ -39,9 +41,11 @@ public final class IoScheduler {
     private static final int READ_HEDGES_PER_SECOND = 5;
     private static final int SLOT_HEDGES_PER_SECOND = 12;
     private static final int TWINS_PER_SECOND = 120;
+    private static final int SHARED_HEDGES_PER_SECOND = 400;
     private static final Duration LONG_WAIT = Duration.ofHours(1);
 
     private static final ThreadLocal<Connections.Place> CURRENT = new ThreadLocal<>();
+    private static final ThreadLocal<Boolean> IS_SHARED_READ = ThreadLocal.withInitial(() -> false);
 
     /** Calls that take about the same time. */
     public enum Kind {
@@ -62,6 +66,7 @@ public final class IoScheduler {
     private final HedgeBudget slotHedgeBudget;
 
     private final HedgeBudget twinBudget;
+    private final HedgeBudget sharedHedgeBudget;
     private final ByteBudget byteBudget;
     private final Map<Kind, Latencies> ofLog = new EnumMap<>(Kind.class);
     private final Map<Kind, Latencies> ofForeground = new EnumMap<>(Kind.class);
@@ -78,6 +83,7 @@ public final class IoScheduler {
         this.hedgeBudget = new HedgeBudget(platform, READ_HEDGES_PER_SECOND);
         this.slotHedgeBudget = new HedgeBudget(platform, SLOT_HEDGES_PER_SECOND);
         this.twinBudget = new HedgeBudget(platform, TWINS_PER_SECOND);
+        this.sharedHedgeBudget = new HedgeBudget(platform, SHARED_HEDGES_PER_SECOND);
         this.byteBudget = new ByteBudget(platform);
         for (Kind kind : Kind.values()) {
             ofLog.put(kind, new Latencies());
@@ -120,7 +126,45 @@ public final class IoScheduler {
         }
         StoreWaits.announce();
         Connections.Place place = begin(table, ioClass);
-        return Trace.get(Phase.STORE, () -> new Race<>(table, ioClass, kind, bytes, call).run(place));
+        Race<T> race = new Race<>(table, ioClass, kind, bytes, call);
+        return Trace.get(Phase.STORE, () -> IS_SHARED_READ.get() ? race.runAlone(place) : race.run(place));
+    }
+
+    /**
+     * Lets many requests share the reads of one question of the log.
+     *
+     * @param question makes one small request
+     * @param covers whether an answer about the first subject does for the second. It must be reflexive and transitive
+     */
+    public <S> SharedRead<S> share(Predicate<S> question, BiPredicate<S, S> covers) {
+        return new SharedRead<>(this, platform, question, covers);
+    }
+
+    public SharedRead.Wait newWait(SharedRead.Haste haste) {
+        return new SharedRead.Wait(platform, haste);
+    }
+
+    /** Runs a read that the next of its {@link SharedRead} hedges. */
+    static boolean asSharedRead(Supplier<Boolean> read) {
+        boolean outer = IS_SHARED_READ.get();
+        IS_SHARED_READ.set(true);
+        try {
+            return IoClass.LOG.call(read);
+        } finally {
+            IS_SHARED_READ.set(outer);
+        }
+    }
+
+    boolean tryHedgeSharedRead() {
+        boolean isAffordable = sharedHedgeBudget.trySpend();
+        if (isAffordable) {
+            hedges.increment();
+        }
+        return isAffordable;
+    }
+
+    Latencies logReads() {
+        return Objects.requireNonNull(ofLog.get(Kind.READ));
     }
 
     /**
@@ -148,7 +192,7 @@ public final class IoScheduler {
         }
     }
 
-    /** The calls so far, without their hedges. */
+    /** The calls so far, without their hedges. A shared read's hedge is a call of its own. */
     public long calls() {
         return calls.sum();
     }
@@ -213,6 +257,16 @@ public final class IoScheduler {
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
             // The quicker of two is a fifth quicker at the median, which no later copy can be.
             this.wantsTwin = kind == Kind.SLOT && bytes <= SMALL_BYTES && latencies.varyWidely();
+        }
+
+        /** On the caller's thread, since nobody waits for just this copy. */
+        T runAlone(Connections.Place place) {
+            attempt(place);
+            Outcome<T> outcome = outcomes.remove();
+            if (outcome.isAnswer) {
+                sharedHedgeBudget.earn();
+            }
+            return outcome.result.get();
         }
 
         T run(Connections.Place first) {

@@ -54,6 +54,10 @@ final class Latencies {
         return Math.max(slowNanos(), Math.min(p95Nanos, 4 * slowNanos()));
     }
 
+    synchronized long medianNanos() {
+        return medianNanos;
+    }
+
     /** From when a call is in the slower half by a margin. On a store without a tail, hardly any is. */
     synchronized long slowNanos() {
         return medianNanos * 5 / 4 + NOISE_NANOS;

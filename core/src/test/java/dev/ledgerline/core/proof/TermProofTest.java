@@ -1,40 +1,45 @@
 package dev.ledgerline.core.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.io.SharedRead;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
+import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.log.replay.History;
+import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.snapshot.Storage;
-import dev.ledgerline.core.proof.SharedChecks.Haste;
+import dev.ledgerline.core.proof.TermProof.Claim;
+import dev.ledgerline.core.proof.TermProof.Purpose;
+import dev.ledgerline.core.proof.TermProof.Question;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.FaultyStore;
-import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Which reads of a marker count as a proof. */
-class MarkerTest {
+/** Which reads of the store count as a proof. */
+class TermProofTest {
     private static final Entry.Fence TERM = new Entry.Fence(1, "sequencer", true, 0);
+    private static final SlotId NO_SLOT = new SlotId(-1, null);
 
     private final ManualClock clock = new ManualClock(1);
     private final FaultyStore store = new FaultyStore();
     private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
-    private final Log log = new Log(
-            Storage.in(Placement.inPlace("t").logFolder(store), resources.resources()),
-            Binding.unpublished("t", Placement.inPlace("t")));
-
-    private final SharedChecks<Entry.Fence> checks = new SharedChecks<>(clock, () -> false);
-    private final Marker marker = new Marker(log, checks);
+    private final Storage storage = Storage.in(Placement.inPlace("t").logFolder(store), resources.resources());
+    private final Log log = new Log(storage, Binding.unpublished("t", Placement.inPlace("t")));
+    private final Marker marker = new Marker(log);
+    private final TermProof proof = new TermProof(
+            storage, log, marker, new LogCheck(storage, log, new History(storage, log, new Roots(storage, log))));
 
     @AfterEach
     void close() {
@@ -44,24 +49,23 @@ class MarkerTest {
     @Test
     void aReadThatBeganBeforeTheProofIsNone() {
         log.markers().create(TERM.term());
-        List<SharedChecks<Entry.Fence>.Proof> later = new ArrayList<>();
+        List<SharedRead.Wait> later = new ArrayList<>();
         store.at(0, Kind.ANSWER.of("terms/"), () -> {
             log.markers().delete(TERM.term());
-            later.add(marker.beginProof(TERM, Haste.READ));
+            later.add(begin(TERM));
         });
 
-        assertThat(marker.beginProof(TERM, Haste.READ).await()).isTrue();
+        assertThat(begin(TERM).await()).isTrue();
         assertThat(later.get(0).await()).isFalse();
     }
 
     @Test
     void aMarkerIsNoneIfAnotherCheckFails() {
         log.markers().create(TERM.term());
+        Claim ofAbsentSlot = new Claim(TERM, new SlotId(1, null));
 
-        assertThat(marker.beginProof(TERM, Haste.READ)
-                        .require(checks.newCheck(term -> false))
-                        .await())
-                .isFalse();
+        assertThat(proof.begin(Purpose.READ, ofAbsentSlot).await()).isFalse();
+        assertThat(proof.refuted(Purpose.READ, ofAbsentSlot)).containsExactly(Question.HAS_SLOT);
         assertThat(marker.isInForce(TERM)).isTrue();
     }
 
@@ -71,10 +75,10 @@ class MarkerTest {
         log.markers().create(next.term());
         store.at(0, Kind.READ.of("terms/"), () -> {
             clock.advance(Duration.ofSeconds(1));
-            assertThat(marker.beginProof(next, Haste.READ).await()).isTrue();
+            assertThat(begin(next).await()).isTrue();
         });
 
-        assertThat(marker.beginProof(TERM, Haste.READ).await()).isFalse();
+        assertThat(begin(TERM).await()).isFalse();
     }
 
     @Test
@@ -82,23 +86,20 @@ class MarkerTest {
         log.markers().create(TERM.term());
         store.failAt(Kind.READ.of("terms/"));
 
-        assertThat(marker.beginProof(TERM, Haste.READ).await()).isFalse();
+        assertThat(begin(TERM).await()).isFalse();
         assertThat(marker.isInForce(TERM)).isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 2", "true, 1"})
-    void aSmallProcessDoesNotAskAgainWhileAnAnswerIsBarelyLate(boolean isThrifty, int expectedReads) {
-        SharedChecks<Entry.Fence> shared = new SharedChecks<>(clock, () -> isThrifty);
-        SharedChecks<Entry.Fence>.Check check = shared.newCheck(term -> log.hasMarker(term.term()));
-        List<StoreStep> steps = store.recordSteps();
-        store.at(0, Kind.ANSWER.of("terms/"), () -> {
-            clock.advance(Duration.ofMillis(20));
-            shared.newProof(TERM, Haste.READ).require(check).cancel();
-        });
+    @Test
+    void aCallerThatAsksForItselfHearsOfTheStoresTrouble() {
+        log.markers().create(TERM.term());
+        store.failAt(Kind.READ.of("terms/"));
 
-        shared.newProof(TERM, Haste.READ).require(check).await();
+        assertThatThrownBy(() -> proof.refuted(Purpose.READ, new Claim(TERM, NO_SLOT)))
+                .isInstanceOf(StoreException.class);
+    }
 
-        assertThat(steps).filteredOn(Kind.READ.of("terms/")).hasSize(expectedReads);
+    private SharedRead.Wait begin(Entry.Fence term) {
+        return proof.begin(Purpose.READ, new Claim(term, NO_SLOT));
     }
 }
