@@ -19,3 +19,54 @@ The main job made 1,230 reads a second, about 17 for a plan, and more with each 
 The S3 client's attempts stay where they are. They follow a failure or a timeout, and never overlap.
 
 A wait can hold reads of any owner and subject. So the two questions on whether a term has ended can later be asked once for all of a coordinator's tables, by changing only who owns their `SharedRead`.
+
+## The sequencer proves for its followers
+
+A follower gets too few reads to share much, so nearly each of them hedges alone. At the sequencer, all reads and the checks of 50 writes a second form one stream.
+
+So once a follower has the sequencer's word, it asks a second question, and computes its plan meanwhile. The sequencer asks the five questions about its own last slot, which must be no older than the follower's.
+These requests begin after the read arrived at the follower, so no check rests on a timer. The sequencer answers only a caller whose object it has found in its own store, as for its word.
+
+- Each reply about slots has a header that offers proofs. 0.4.0 sends none, and is never asked.
+- Without a yes in 150 ms, the follower asks the store itself, and goes on doing so for a second. So a sequencer that is busy, frozen or has lost its store costs time only.
+- Proofs take at most half of the lane `followers`. Beyond that they are declined at once, and the load goes back to the followers.
+- One question for both the slots and the proof was not built: the plan could not run beside the proof.
+
+## Numbers
+
+`DistantLoad` in simulated time: 50 reads and 50 commits a second for 60 s, with the distant profile's times and stalls. It has no processor, no background work, and peers that answer at once.
+Each row is one run of one seed, so about 3,000 reads, and the commits' p99 is mostly noise. Times are p50/p99 in ms.
+
+| Who proves | Coordinators | GETs a second | Reads | Commits |
+| --- | --- | --- | --- | --- |
+| Each, with the four lists | 8 | 1,187 | 35/63 | 121/214 |
+| Each, with one proof | 3 | 789 | 39/64 | 121/230 |
+| | 8 | 900 | 38/68 | 123/215 |
+| **The sequencer** | 3 | **554** | 41/66 | 122/223 |
+| | 8 | **550** | 41/66 | 121/199 |
+
+So half the requests cost a median read 6 ms. The reads of a question are spaced by a share of the median time, first until a waiter has one under way, and then as hedges. With the sequencer proving for three:
+
+| After a write | A read | Beside a write | GETs a second | Reads | Commits |
+| --- | --- | --- | --- | --- | --- |
+| **0.125; 0.5** | **0.5; 0.5** | **0.75; 1.25** | 554 | 41/66 | 122/223 |
+| 0.25; 0.5 | 0.5; 0.5 | 1; 1.5 | 527 | 41/64 | 125/224 |
+| 0.25; 0.6 | 0.6; 0.6 | 1; 1.5 | 485 | 44/69 | 124/206 |
+| 0.4; 0.5 | 0.4; 0.5 | 1.25; 1.5 | 522 | 39/63 | 127/218 |
+
+The first keeps commits as quick as they were. `ChecksUnderLoadTest` holds it to 600 GETs and 70 ms. That leaves a plan's own work and the two calls between peers only 4 ms at the p99.
+
+### With real processes
+
+`bench job --profile distant --files 300K --columns 12 --warm-up 20s --duration 25s`, without merges and large plans, on three coordinators of three cores. Each row is one run, in this order, and every answer was right.
+Other work overloaded the machine from the second run on, as MinIO's own times show. So these runs compare requests roughly, and waits not at all. An earlier run with the sequencer's proof was cut off by its time limit.
+
+| Who proves | MinIO's own p99 | GETs and HEADs a second | One identifier, p50 | Worst class, p99 | Commits |
+| --- | --- | --- | --- | --- | --- |
+| Each, with the four lists | 17 | 1,199 | 43 | 71 | 137/218 |
+| Each, with one proof | 122 | 666 | 74 | 233 | 192/425 |
+| The sequencer | 63 | 414 | 79 | 208 | 188/362 |
+| Each, with the four lists | 152 | 820 | 74 | 199 | 193/360 |
+| Each, with one proof | 74 | 704 | 70 | 222 | 181/372 |
+
+The first row is at 71 ms already, and the simulation adds 3. So the present spacing probably misses 70 ms narrowly. A read's first share of 0.4 is the next thing to try.

@@ -58,6 +58,11 @@ public interface Peers {
         return new byte[0];
     }
 
+    /** Whether the peer has said that it takes a {@link Feed.Question} for a proof. Asks nothing. */
+    default boolean offersProofs(String address) {
+        return false;
+    }
+
     /** See {@link Members.Line}. */
     default CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
         return CompletableFuture.completedFuture(Optional.empty());

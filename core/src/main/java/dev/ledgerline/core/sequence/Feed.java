@@ -49,15 +49,24 @@ public final class Feed {
         byte[] ask(String address, Supplier<Question> question, Duration patience);
     }
 
-    /** To the sequencer of {@code term}: its last confirmed slot, and the slots {@code after} up to that. */
-    public record Question(long term, long after, long proof) {
+    /**
+     * To the sequencer of {@code term}: its last confirmed slot, and the slots {@code after} up to that.
+     *
+     * @param proof see {@link StoreProof}
+     * @param isForProof asks instead for a {@link SequencerProof} of the slot {@code after}
+     */
+    public record Question(long term, long after, long proof, boolean isForProof) {
+        public Question(long term, long after, long proof) {
+            this(term, after, proof, false);
+        }
+
         /** The question of a {@link RollCall}, which wants no slots, and names a process in the place of a term. */
         static Question rollCall(long asked, long asker) {
             return new Question(asked, Long.MAX_VALUE, asker);
         }
 
         public boolean isRollCall() {
-            return after == Long.MAX_VALUE;
+            return after == Long.MAX_VALUE && !isForProof;
         }
     }
 
@@ -94,6 +103,8 @@ public final class Feed {
                 || !sequencer.knowsEnd()
                 || head.isStopped()) {
             return new byte[0];
+        } else if (question.isForProof()) {
+            return SequencerProof.answer(head, question);
         }
         RecentSlots recent = sequencer.recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));

@@ -18,6 +18,7 @@ import dev.ledgerline.core.proof.Marker;
 import dev.ledgerline.core.proof.SetBackCheck;
 import dev.ledgerline.core.proof.TermProof;
 import dev.ledgerline.core.proof.TermProof.Claim;
+import dev.ledgerline.core.proof.TermProof.Purpose;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
@@ -69,6 +70,7 @@ public final class Head {
     private final AtomicReference<@Nullable Proof> lastProof = new AtomicReference<>();
     private volatile long movedNanos;
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
+    private volatile Function<Claim, SharedRead.@Nullable Wait> sequencersProof = claim -> null;
     private volatile Predicate<Entry.Fence> outlasts = term -> false;
 
     /** Checks of the store that began no sooner than {@code begunNanos}, and showed the state at {@code slot} to be current. */
@@ -147,15 +149,10 @@ public final class Head {
             long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
             TableState likely = peek();
             if (last >= 0 && likely.slot() >= last && term.equals(likely.sequencer())) {
-                SharedRead.Wait proof = proofs.begin(TermProof.Purpose.READ, new Claim(term, LogCheck.lastOf(likely)));
-                try {
-                    Supplier<T> outcome = outcomeOf(work, likely);
-                    if (Trace.get(Phase.PROOF, proof::await)) {
-                        proven.accept(likely);
-                        return outcome.get();
-                    }
-                } finally {
-                    proof.cancel();
+                Supplier<T> outcome = outcomeIfProven(work, likely, new Claim(term, LogCheck.lastOf(likely)));
+                if (outcome != null) {
+                    proven.accept(likely);
+                    return outcome.get();
                 }
             }
         }
@@ -179,6 +176,23 @@ public final class Head {
         }
         proven.accept(found);
         return work.apply(found);
+    }
+
+    /** Works while the proof is made. If the sequencer's does not come, this process asks the store itself. */
+    private <T> @Nullable Supplier<T> outcomeIfProven(Function<TableState, T> work, TableState likely, Claim claim) {
+        SharedRead.Wait relayed = leads(likely) ? null : sequencersProof.apply(claim);
+        SharedRead.Wait proof = relayed == null ? proofs.begin(Purpose.READ, claim) : relayed;
+        try {
+            Supplier<T> outcome = outcomeOf(work, likely);
+            boolean holds = Trace.get(
+                    Phase.PROOF,
+                    () -> proof.await()
+                            || (relayed != null
+                                    && proofs.begin(Purpose.READ, claim).await()));
+            return holds ? outcome : null;
+        } finally {
+            proof.cancel();
+        }
     }
 
     /**
@@ -237,6 +251,11 @@ public final class Head {
     /** Has reads ask {@code word}, which catches up with the sequencer and gives its last slot, or else -1. */
     void askSequencerWith(ToLongFunction<TableState> word) {
         sequencersWord = word;
+    }
+
+    /** Has a follower's reads wait for what {@code proof} begins, unless that is null. */
+    void askForProofsWith(Function<Claim, SharedRead.@Nullable Wait> proof) {
+        sequencersProof = proof;
     }
 
     /** Has a read that got no word ask {@code outlasts}, which may wait for the next term, whether that has begun. */

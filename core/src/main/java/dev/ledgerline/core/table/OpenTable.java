@@ -26,6 +26,7 @@ import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.RollCall;
+import dev.ledgerline.core.sequence.SequencerProof;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
@@ -93,6 +94,11 @@ final class OpenTable {
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
         this.router = new Router(table, peers, members, probe, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
+        SequencerProof.attach(
+                table,
+                proof,
+                (address, question, patience) -> peers.slotsAfter(address, table.name(), question.get(), patience),
+                peers::offersProofs);
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlySearch = new EarlyFileSearch(table);

@@ -120,6 +120,11 @@ final class Bench implements AutoCloseable {
         }
 
         @Override
+        public boolean offersProofs(String peer) {
+            return true;
+        }
+
+        @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
             return nodes.get(peer).ledger.slotsAfter(table, question);
         }

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checks of the store on a busy table, in simulated time. */
 class ChecksUnderLoadTest {
@@ -41,6 +43,15 @@ class ChecksUnderLoadTest {
 
         Duration alone = PUT.plus(GET).plus(PUT);
         assertThat(waits).hasSize(COMMITS).allMatch(wait -> wait.compareTo(alone.plus(GET)) <= 0);
+    }
+
+    @ParameterizedTest(name = "{0} coordinators")
+    @ValueSource(ints = {3, 8})
+    void theMainJobMakesAtMost600ReadsASecond(int coordinators) {
+        DistantLoad.Result result = DistantLoad.run(coordinators);
+
+        assertThat(result.getsPerSecond()).as("%s", result).isLessThanOrEqualTo(600);
+        assertThat(result.readP99()).as("%s", result).isLessThanOrEqualTo(70);
     }
 
     private static Duration latency(StoreStep step) {

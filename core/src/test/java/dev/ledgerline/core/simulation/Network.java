@@ -142,6 +142,12 @@ final class Network {
                 }
             }
 
+            /** As in a rolling upgrade, not all do. */
+            @Override
+            public boolean offersProofs(String address) {
+                return address.hashCode() % 3 != 0;
+            }
+
             @Override
             public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
                 try {
@@ -152,8 +158,14 @@ final class Network {
                             1,
                             ledger -> true,
                             ledger -> ledger.slotsAfter(table, question));
-                    world.truth.count(
-                            answer.length > Long.BYTES ? "slots fed" : answer.length > 0 ? "end fed" : "nothing fed");
+                    if (question.isForProof()) {
+                        world.truth.count(answer.length > 0 ? "proof given" : "proof refused");
+                    } else {
+                        world.truth.count(
+                                answer.length > Long.BYTES
+                                        ? "slots fed"
+                                        : answer.length > 0 ? "end fed" : "nothing fed");
+                    }
                     return answer;
                 } catch (PeerUnreachableException e) {
                     world.truth.count("feed silent");

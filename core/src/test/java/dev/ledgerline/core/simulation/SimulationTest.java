@@ -46,6 +46,7 @@ class SimulationTest {
                     .containsKeys("copy came back", "copy left out")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
+                    .containsKeys("proof given", "proof refused")
                     .containsKeys("range lent", "range lent amid disagreement")
                     .containsKeys(
                             "marker lost",

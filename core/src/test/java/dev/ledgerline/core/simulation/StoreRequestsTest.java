@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,16 +76,19 @@ class StoreRequestsTest {
 
                 Bench.Node node = bench.start(address);
                 List<StoreStep> steps = node.store.recordSteps();
+                List<StoreStep> ofSequencer = node.equals(sequencer) ? List.of() : sequencer.store.recordSteps();
                 long startNanos = node.nanoTime();
                 work.accept(node);
                 long tookNanos = node.nanoTime() - startNanos;
                 // A request is recorded when it ends, and so is a hedge that was left behind.
                 node.sleep(ROUND_TRIP);
+                List<StoreStep> all =
+                        Stream.concat(steps.stream(), ofSequencer.stream()).toList();
                 cost[0] = new Cost(
-                        steps.stream()
+                        all.stream()
                                 .filter(step -> REQUESTS.contains(step.kind()))
                                 .count(),
-                        steps.stream().filter(Kind.LIST.of("")).count(),
+                        all.stream().filter(Kind.LIST.of("")).count(),
                         Math.round((double) tookNanos / (double) ROUND_TRIP.toNanos()));
             });
         }

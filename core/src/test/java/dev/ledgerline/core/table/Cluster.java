@@ -213,6 +213,7 @@ final class Cluster implements AutoCloseable {
         final Map<String, Node> aliases = new HashMap<>();
 
         boolean hearsPings = true;
+        boolean isOfferedProofs = true;
         boolean isMendedJustInTime;
         int shortPings;
         Predicate<Health> givesUpLastCall = health -> false;
@@ -326,6 +327,11 @@ final class Cluster implements AutoCloseable {
         @Override
         public void tell(String peer, String table, byte[] request) {
             complaintLink.carry(() -> at(peer).receive(table, request).finish());
+        }
+
+        @Override
+        public boolean offersProofs(String peer) {
+            return isOfferedProofs;
         }
 
         @Override

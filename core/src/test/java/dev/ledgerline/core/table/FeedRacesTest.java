@@ -42,7 +42,8 @@ class FeedRacesTest {
     }
 
     @Test
-    void aReadCostsItsFiveChecksAndTheSequencerNothing() {
+    void aReadThatIsOfferedNoProofCostsItsFiveChecksAndTheSequencerNothing() {
+        follower.isOfferedProofs = false;
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
@@ -179,9 +180,7 @@ class FeedRacesTest {
         sequencer.append(1);
         follower.assertCurrent();
 
-        List<StoreStep> steps = follower.store.recordSteps();
-        follower.version();
-        assertOnlyChecks(steps);
+        assertReadsByTheSequencersProof();
     }
 
     @Test
@@ -240,9 +239,7 @@ class FeedRacesTest {
 
         follower.feedLink = Cluster.Delivery::arrive;
         follower.ledger.follow();
-        List<StoreStep> steps = follower.store.recordSteps();
-        follower.version();
-        assertOnlyChecks(steps);
+        assertReadsByTheSequencersProof();
     }
 
     @Test
@@ -294,6 +291,14 @@ class FeedRacesTest {
         sequencer.ledger.clean();
 
         assertThat(cluster.objects("terms/")).hasSize(1).isEqualTo(inForce);
+    }
+
+    private void assertReadsByTheSequencersProof() {
+        List<StoreStep> ofFollower = follower.store.recordSteps();
+        List<StoreStep> ofSequencer = sequencer.store.recordSteps();
+        follower.version();
+        assertThat(ofFollower).isEmpty();
+        assertOnlyChecks(ofSequencer);
     }
 
     private static void assertOnlyChecks(List<StoreStep> steps) {

@@ -157,6 +157,11 @@ class ThreadedPipelineTest {
             }
 
             @Override
+            public boolean offersProofs(String address) {
+                return !self.equals("0");
+            }
+
+            @Override
             public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
                 return ledgers.get(Integer.parseInt(address)).slotsAfter(table, question);
             }

@@ -27,7 +27,9 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +76,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     private static final long SUSPECT_CHECKS_APART_NANOS = Duration.ofMillis(20).toNanos();
 
+    private final Set<String> offeringProofs = ConcurrentHashMap.newKeySet();
     private final String self;
     private final @Nullable Tokens tokens;
     private final HttpClient http = new HttpClient();
@@ -203,9 +206,9 @@ public final class HttpPeers implements Peers, AutoCloseable {
     @Override
     public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
         String query = "?term=" + question.term() + "&after=" + question.after() + "&proof=" + question.proof();
-        Request request = newRequest(address, table, PeerRoutes.SLOTS + query)
-                .tag(PeerRoutes.SLOTS)
-                .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+        String route = question.isForProof() ? PeerRoutes.PROOF : PeerRoutes.SLOTS;
+        Request request =
+                newRequest(address, table, route + query).tag(route).timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
         try {
             CompletableFuture<ContentResponse> coming =
                     new CompletableResponseListener(timed(address, request), PeerRoutes.MAX_MESSAGE_BYTES).send();
@@ -213,6 +216,11 @@ public final class HttpPeers implements Peers, AutoCloseable {
                     question.isRollCall() ? missesLastChance(address) : () -> suspicion(address) >= 1,
                     coming,
                     patience);
+            if (reply.getHeaders().contains(PeerRoutes.OFFERS_HEADER, PeerRoutes.PROOFS)) {
+                offeringProofs.add(address);
+            } else {
+                offeringProofs.remove(address);
+            }
             return reply.getStatus() == 200 ? reply.getContent() : new byte[0];
         } catch (ExecutionException | TimeoutException e) {
             return new byte[0];
@@ -220,6 +228,12 @@ public final class HttpPeers implements Peers, AutoCloseable {
             Thread.currentThread().interrupt();
             return new byte[0];
         }
+    }
+
+    /** A read asks for slots first, so this is never older than that answer. */
+    @Override
+    public boolean offersProofs(String address) {
+        return offeringProofs.contains(address);
     }
 
     @Override

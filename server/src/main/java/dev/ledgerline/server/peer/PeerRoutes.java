@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 
 /** The receiving end of {@link HttpPeers}. */
@@ -23,6 +24,12 @@ public final class PeerRoutes {
     static final String TABLES = Site.INTERNAL + "tables/";
 
     static final String SLOTS = "/slots";
+    static final String PROOF = "/proof";
+
+    /** In a reply to a question for slots, names the further questions that its sender takes. */
+    static final String OFFERS_HEADER = "Ledgerline-Offers";
+
+    static final String PROOFS = "proofs";
 
     /** A client's largest handle or merge request, and the message around it. */
     static final int MAX_MESSAGE_BYTES = 9 << 19;
@@ -36,6 +43,9 @@ public final class PeerRoutes {
     private final Lane lane;
     private final Lane followers;
 
+    /** A proof waits for the store in its place, so half of them are left to the quick questions. */
+    private final Semaphore placesForProofs;
+
     /** When each call that is not yet answered arrived. */
     private final Map<String, Long> arrivedNanos = new ConcurrentHashMap<>();
 
@@ -43,6 +53,7 @@ public final class PeerRoutes {
         this.ledger = ledger;
         this.lane = lane;
         this.followers = followers;
+        this.placesForProofs = new Semaphore(followers.places() / 2);
     }
 
     public List<Route> routes() {
@@ -53,15 +64,29 @@ public final class PeerRoutes {
                         "peerSlots",
                         "GET " + TABLES + "{table}" + SLOTS + "?term&after&proof",
                         Role.ADMIN,
-                        this::slots));
+                        exchange -> answer(exchange, false)),
+                Route.of(
+                        "peerProof",
+                        "GET " + TABLES + "{table}" + PROOF + "?term&after&proof",
+                        Role.ADMIN,
+                        exchange -> answer(exchange, true)));
     }
 
-    private void slots(Exchange exchange) {
+    private void answer(Exchange exchange, boolean isForProof) {
         Parameters query = exchange.query();
         Feed.Question question = new Feed.Question(
                 query.number("term", Long.MIN_VALUE, Long.MAX_VALUE),
                 query.number("after"),
-                query.number("proof", Long.MIN_VALUE, Long.MAX_VALUE));
+                query.number("proof", Long.MIN_VALUE, Long.MAX_VALUE),
+                isForProof);
+        exchange.setHeader(OFFERS_HEADER, PROOFS);
+        if (isForProof) {
+            if (!placesForProofs.tryAcquire()) {
+                exchange.send(200, MediaTypes.BYTES, new byte[0]);
+                return;
+            }
+            exchange.own(placesForProofs::release);
+        }
         exchange.runIn(
                 followers, () -> exchange.send(200, MediaTypes.BYTES, ledger.slotsAfter(exchange.table(), question)));
     }

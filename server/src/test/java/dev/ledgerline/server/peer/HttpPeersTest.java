@@ -235,6 +235,7 @@ class HttpPeersTest {
         String address = serve(Exchange::sendNoContent, HttpPeersTest::refuse);
         assertThat(peers.slotsAfter(address, "t", new Feed.Question(-1, 0, 0), Duration.ofMinutes(1)))
                 .isEmpty();
+        assertThat(peers.offersProofs(address)).isFalse();
     }
 
     @Test

@@ -39,7 +39,9 @@ public final class SharedRead<S> {
         URGENT(1 / 8.0, 0.5),
         USUAL(0.5, 0.5),
         /** It runs beside something slower. */
-        RELAXED(0.75, 1.25);
+        RELAXED(0.75, 1.25),
+        /** It asks another process, which does the hedging. */
+        RELAYED(0, 0);
 
         /** Until it has a read under way. */
         private final double first;
@@ -185,7 +187,7 @@ public final class SharedRead<S> {
 
     private long firstNanos(Haste haste) {
         long medianNanos = io.logReads().medianNanos();
-        return io.isScarce() && haste != Haste.URGENT
+        return io.isScarce() && haste != Haste.URGENT && haste != Haste.RELAYED
                 ? Math.max(LEAST_SCARCE_SPACING_NANOS, medianNanos)
                 : Math.max(LEAST_SPACING_NANOS, (long) (medianNanos * haste.first));
     }
@@ -193,7 +195,9 @@ public final class SharedRead<S> {
     /** A read is repeated before it is late only where that can help: if the store's times vary, and not for want of room here. */
     private long hedgeNanos(Haste haste) {
         Latencies reads = io.logReads();
-        if (io.isScarce()) {
+        if (haste == Haste.RELAYED) {
+            return PATIENCE.toNanos();
+        } else if (io.isScarce()) {
             return Math.max(LEAST_SCARCE_HEDGE_NANOS, reads.lateNanos());
         }
         boolean isEager = !isSeldom && reads.varyWidely();

@@ -1,0 +1,89 @@
+package dev.ledgerline.core.sequence;
+
+import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.io.SharedRead;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.proof.StoreProof;
+import dev.ledgerline.core.proof.TermProof;
+import dev.ledgerline.core.proof.TermProof.Claim;
+import dev.ledgerline.core.runtime.Platform;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a table's sequencer make a follower's {@link TermProof}, so that one series of requests serves the whole cluster.
+ * They begin after the question has arrived there, and so after the read has here. Thread-safe.
+ */
+public final class SequencerProof {
+    /** No answer about slots is this short. */
+    private static final byte[] HOLDS = {1};
+
+    /** Longer than nearly any proof on a distant store. */
+    private static final Duration PATIENCE = Duration.ofMillis(150);
+
+    /** After a proof that did not come, reads go straight to the store for this long. */
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private final TableLog table;
+    private final Platform platform;
+    private final IoScheduler io;
+    private final StoreProof storeProof;
+    private final Feed.Line line;
+    private final Predicate<String> isOffered;
+    private final SharedRead<Claim> calls;
+    private volatile long pausedUntilNanos;
+
+    private SequencerProof(TableLog table, StoreProof storeProof, Feed.Line line, Predicate<String> isOffered) {
+        this.table = table;
+        this.platform = table.storage().platform();
+        this.io = table.storage().resources().io();
+        this.storeProof = storeProof;
+        this.line = line;
+        this.isOffered = isOffered;
+        this.calls = io.share(this::ask, Claim::covers);
+        this.pausedUntilNanos = platform.nanoTime();
+    }
+
+    /** Has the table's reads ask a sequencer for whose address {@code isOffered} says that it takes such questions. */
+    public static void attach(TableLog table, StoreProof storeProof, Feed.Line line, Predicate<String> isOffered) {
+        table.head().askForProofsWith(new SequencerProof(table, storeProof, line, isOffered)::begin);
+    }
+
+    /** For a follower that is known to be on this store. Returns no bytes unless the proof holds. */
+    static byte[] answer(Head head, Feed.Question question) {
+        TableState newest = head.peek();
+        Entry.Fence term = newest.sequencer();
+        boolean holds = term != null
+                && term.term() == question.term()
+                && newest.slot() >= question.after()
+                && head.proof()
+                        .begin(TermProof.Purpose.READ, new Claim(term, LogCheck.lastOf(newest)))
+                        .await();
+        return holds ? HOLDS.clone() : new byte[0];
+    }
+
+    /** Null if this process must ask the store itself. */
+    private SharedRead.@Nullable Wait begin(Claim claim) {
+        boolean mayAsk = isOffered.test(claim.term().address())
+                && platform.nanoTime() - pausedUntilNanos >= 0
+                && !table.log().binding().hasEnded();
+        return mayAsk ? io.newWait(SharedRead.Haste.RELAYED).require(calls, claim) : null;
+    }
+
+    private boolean ask(Claim claim) {
+        long term = claim.term().term();
+        byte[] answer = line.ask(
+                claim.term().address(),
+                () -> new Feed.Question(term, claim.slot().number(), storeProof.present(term), true),
+                PATIENCE);
+        boolean holds = Arrays.equals(answer, HOLDS);
+        if (!holds) {
+            pausedUntilNanos = platform.nanoTime() + PAUSE.toNanos();
+        }
+        return holds;
+    }
+}

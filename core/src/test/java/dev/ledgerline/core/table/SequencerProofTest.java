@@ -1,0 +1,120 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Followers that leave the checks of a read to the sequencer. */
+class SequencerProofTest {
+    @AutoClose
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+
+    private final Cluster.Node sequencer = cluster.startRemote("sequencer");
+    private final Cluster.Node follower = cluster.startRemote("follower");
+
+    @BeforeEach
+    void follow() {
+        sequencer.append(2);
+        follower.assertCurrent();
+        follower.ledger.follow();
+    }
+
+    @Test
+    void theSequencerMakesTheFiveChecksOfEachRead() {
+        List<StoreStep> ofFollower = follower.store.recordSteps();
+        List<StoreStep> ofSequencer = sequencer.store.recordSteps();
+
+        assertThat(List.of(follower.version(), follower.version())).containsOnly(2L);
+
+        assertThat(ofFollower).isEmpty();
+        assertThat(ofSequencer).filteredOn(Kind.READ.of("")).hasSize(10);
+    }
+
+    @Test
+    void aTakeoverBetweenTheSlotsAndTheProofIsFound() {
+        onProof(delivery -> {
+            cluster.start().append(1);
+            return delivery.arrive();
+        });
+
+        assertThat(follower.version()).isEqualTo(3);
+    }
+
+    @Test
+    void soIsTheLossOfTheSlotToBeServed() {
+        List<String> last = cluster.objects(cluster.slotName(state().slot()));
+        onProof(delivery -> {
+            cluster.store.objects().delete(last);
+            return delivery.arrive();
+        });
+
+        assertRefused(ErrorCode.CORRUPT, follower::version);
+    }
+
+    @Test
+    void anAnswerAboutSlotsIsNoProof() {
+        byte[] slots = ask(state().slot(), follower.ledger.members().id(), false);
+        cluster.start().append(1);
+        follower.feedLink = delivery -> slots;
+
+        assertThat(follower.version()).isEqualTo(3);
+    }
+
+    @Test
+    void withoutAProofTheFollowerChecksForItselfAndAsksAgainLater() {
+        onProof(lost -> new byte[0]);
+        List<StoreStep> steps = follower.store.recordSteps();
+
+        assertThat(List.of(follower.version(), follower.version())).containsOnly(2L);
+        assertThat(steps).noneMatch(Kind.LIST.of(""));
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(10);
+
+        cluster.clock.advance(Duration.ofSeconds(1));
+        assertThat(follower.version()).isEqualTo(2);
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(10);
+    }
+
+    @Test
+    void aSequencerWhoseStoreFailsStopsNoFollowersRead() {
+        sequencer.store.failAlways(Kind.READ.of(""));
+
+        assertThat(follower.version()).isEqualTo(2);
+    }
+
+    @Test
+    void noProofIsGivenToAnotherStoreOrOfASlotThatTheSequencerLacks() {
+        long slot = state().slot();
+        long onThisStore = follower.ledger.members().id();
+
+        assertThat(ask(slot, onThisStore, true)).isNotEmpty();
+        assertThat(ask(slot, onThisStore + 1, true)).isEmpty();
+        assertThat(ask(slot + 1, onThisStore, true)).isEmpty();
+    }
+
+    private byte[] ask(long slot, long caller, boolean isForProof) {
+        long term = Objects.requireNonNull(state().sequencer()).term();
+        return sequencer.ledger.slotsAfter(TableFixture.NAME, new Feed.Question(term, slot, caller, isForProof));
+    }
+
+    private TableState state() {
+        return sequencer.table().log().head().peek();
+    }
+
+    /** The next read's second question is the one for its proof. */
+    private void onProof(Cluster.Link link) {
+        AtomicInteger questions = new AtomicInteger();
+        follower.feedLink = delivery -> questions.incrementAndGet() == 2 ? link.carry(delivery) : delivery.arrive();
+    }
+}
