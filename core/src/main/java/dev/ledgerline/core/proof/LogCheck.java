@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -65,19 +64,6 @@ public final class LogCheck {
         } else {
             Stream.of(requests).forEachOrdered(Runnable::run);
         }
-    }
-
-    /** Asks every question, {@link #together}. */
-    public boolean allOf(BooleanSupplier... questions) {
-        AtomicBoolean all = new AtomicBoolean(true);
-        together(Stream.of(questions)
-                .<Runnable>map(question -> () -> {
-                    if (!question.getAsBoolean()) {
-                        all.set(false);
-                    }
-                })
-                .toArray(Runnable[]::new));
-        return all.get();
     }
 
     /** Reads nothing. */

@@ -136,18 +136,21 @@ final class Pipeline {
         } else if (flight.slot != null) {
             usualWriteNanos += (Math.min(tookNanos, 2 * usualWriteNanos + 10_000_000) - usualWriteNanos) / 16;
         }
-        confirmInOrder(answers);
+        List<Runnable> chores = new ArrayList<>();
+        confirmInOrder(answers, chores);
+        answers.addAll(chores);
         return answers;
     }
 
-    private void confirmInOrder(List<Runnable> answers) {
+    /** @param chores what no answer should wait for */
+    private void confirmInOrder(List<Runnable> answers, List<Runnable> chores) {
         while (!flights.isEmpty()) {
             InFlightSlot first = flights.element();
             switch (first.outcome) {
                 case PENDING, IN_DOUBT -> {
                     return;
                 }
-                case WON -> confirm(flights.remove(), answers);
+                case WON -> confirm(flights.remove(), answers, chores);
                 case LOST, OVERTAKEN -> {
                     // The slots behind a lost one are left out too. Behind a mere check, each has its own outcome.
                     for (int left = first.slot == null ? 1 : flights.size(); left > 0; left--) {
@@ -163,7 +166,7 @@ final class Pipeline {
         }
     }
 
-    private void confirm(InFlightSlot flight, List<Runnable> answers) {
+    private void confirm(InFlightSlot flight, List<Runnable> answers, List<Runnable> chores) {
         if (flight.slot != null) {
             confirmed = LogCheck.lastOf(flight.draft.result());
             reached = LogCheck.milestoneOf(flight.draft.result());
@@ -178,7 +181,7 @@ final class Pipeline {
         // No background work follows the last slot of a table that is dropped.
         boolean isLast = flight.copy != null && flight.draft.result().sequencer() == null;
         if (isLast || milestones.unpruned() >= PILE_OF_MILESTONES) {
-            answers.add(head.check()::pruneMilestones);
+            chores.add(head.check()::pruneMilestones);
         }
     }
 

@@ -31,7 +31,7 @@ class StoreRequestsTest {
     private record Cost(long requests, long listings, long roundTrips) {}
 
     @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
-    @CsvSource({"true,0,10,2", "true,5,8,2", "false,0,9,9", "false,5,9,9"})
+    @CsvSource({"true,0,8,2", "true,5,8,2", "false,0,9,9", "false,5,9,9"})
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));

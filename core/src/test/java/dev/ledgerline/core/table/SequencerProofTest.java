@@ -53,14 +53,27 @@ class SequencerProofTest {
     }
 
     @Test
-    void soIsTheLossOfTheSlotToBeServed() {
+    void soIsTheLossOfTheSlotToBeServedAndOfItsCopy() {
+        List<String> last = cluster.objects(cluster.slotName(state().slot()));
+        onProof(delivery -> {
+            cluster.store.objects().delete(last);
+            cluster.store.objects().delete(cluster.copies());
+            return delivery.arrive();
+        });
+
+        assertRefused(ErrorCode.CORRUPT, follower::version);
+    }
+
+    @Test
+    void aSlotThatIsLostAloneIsPutBackBeforeItIsServed() {
         List<String> last = cluster.objects(cluster.slotName(state().slot()));
         onProof(delivery -> {
             cluster.store.objects().delete(last);
             return delivery.arrive();
         });
 
-        assertRefused(ErrorCode.CORRUPT, follower::version);
+        assertThat(follower.version()).isEqualTo(2);
+        assertThat(cluster.store.objects().names()).containsAll(last);
     }
 
     @Test

@@ -37,9 +37,9 @@ public final class SharedRead<S> {
     public enum Haste {
         /** Others wait in line behind it. */
         URGENT(1 / 8.0, 0.5),
-        USUAL(0.5, 0.5),
+        USUAL(0.4, 0.5),
         /** It runs beside something slower. */
-        RELAXED(0.75, 1.25),
+        RELAXED(1, 1.25),
         /** It asks another process, which does the hedging. */
         RELAYED(0, 0);
 
