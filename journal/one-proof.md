@@ -49,12 +49,23 @@ So half the requests cost a median read 6 ms. The reads of a question are spaced
 
 | After a write | A read | Beside a write | GETs a second | Reads | Commits |
 | --- | --- | --- | --- | --- | --- |
-| **0.125; 0.5** | **0.5; 0.5** | **0.75; 1.25** | 554 | 41/66 | 122/223 |
+| 0.125; 0.5 | 0.5; 0.5 | 0.75; 1.25 | 554 | 41/66 | 122/223 |
 | 0.25; 0.5 | 0.5; 0.5 | 1; 1.5 | 527 | 41/64 | 125/224 |
 | 0.25; 0.6 | 0.6; 0.6 | 1; 1.5 | 485 | 44/69 | 124/206 |
 | 0.4; 0.5 | 0.4; 0.5 | 1.25; 1.5 | 522 | 39/63 | 127/218 |
 
-The first keeps commits as quick as they were. `ChecksUnderLoadTest` holds it to 600 GETs and 70 ms. That leaves a plan's own work and the two calls between peers only 4 ms at the p99.
+Those runs had a milestone after each slot. With copies of slots:
+
+| After a write | A read | Beside a write | GETs a second | Reads | Commits |
+| --- | --- | --- | --- | --- | --- |
+| 0.125; 0.5 | 0.5; 0.5 | 0.75; 1.25 | 574 | 41/67 | 82/162 |
+| 0.125; 0.5 | 0.4; 0.5 | 0.75; 1.25 | 598 | 39/60 | 82/140 |
+| 0.125; 0.5 | 0.3; 0.5 | 0.75; 1.25 | 637 | 36/59 | 82/147 |
+| 0.25; 0.5 | 0.4; 0.4 | 1; 1.25 | 622 | 38/58 | 84/146 |
+
+The second is kept, with 1 in place of 0.75 beside a write, for some room under 600. `ChecksUnderLoadTest` holds it to 600 GETs and 70 ms.
+
+That test also showed a commit that waited 10 s. In a process without background work, the pruning of 500 milestones ran between the answers to two slots. It now follows all of them.
 
 ### With real processes
 
@@ -69,4 +80,4 @@ Other work overloaded the machine from the second run on, as MinIO's own times s
 | Each, with the four lists | 152 | 820 | 74 | 199 | 193/360 |
 | Each, with one proof | 74 | 704 | 70 | 222 | 181/372 |
 
-The first row is at 71 ms already, and the simulation adds 3. So the present spacing probably misses 70 ms narrowly. A read's first share of 0.4 is the next thing to try.
+The first row is at 71 ms already, and the simulation adds 3.
