@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -85,6 +86,9 @@ final class Bucket {
     private final DeleteBudget deleteBudget;
     private volatile boolean hasGivenVersion;
 
+    /** Set once, so that no write takes a way which the check of the store, that makes the first writes, has not tried. */
+    private final AtomicReference<@Nullable ServerKind> server = new AtomicReference<>();
+
     Bucket(S3Client client, String name, Platform platform) {
         this.deleteBudget = new DeleteBudget(platform);
         this.client = client;
@@ -103,7 +107,21 @@ final class Bucket {
 
     /** Whether a write has shown the server to be one that ignores the conditions of a delete. */
     boolean ignoresDeleteConditions() {
-        return staged.isNeeded();
+        return isMinio();
+    }
+
+    /** Amazon's buckets have no quota, except those on an Outpost, whose aliases end alike. */
+    boolean canFill() {
+        return server.get() != ServerKind.AMAZON || name.endsWith("--op-s3");
+    }
+
+    private boolean isMinio() {
+        return server.get() == ServerKind.MINIO;
+    }
+
+    /** @param reply one that decided a conditional PUT */
+    private void learnFrom(SdkHttpResponse reply) {
+        server.compareAndSet(null, ServerKind.of(reply));
     }
 
     /** The cheapest that a process with rights to {@code prefix} can get. */
@@ -120,14 +138,14 @@ final class Bucket {
     /** Null unless the server ignores the conditions of a delete. The keys are paid for first, so that it is fresh. */
     @Nullable
     ExpiringSignature signatureToDelete(List<String> keys) {
-        if (keys.isEmpty() || staged.isKnownNeedless()) {
+        if (keys.isEmpty() || (server.get() != null && !isMinio())) {
             return null;
         }
-        deleteBudget.await(staged.isNeeded() ? keys.size() : 0);
+        deleteBudget.await(isMinio() ? keys.size() : 0);
         String key = keys.get(0);
         SdkHttpResponse reply = anyReply(key.substring(0, key.lastIndexOf('/') + 1));
         OptionalLong now = dateOf(reply);
-        return StagedPut.isFromMinio(reply) && now.isPresent()
+        return ServerKind.of(reply) == ServerKind.MINIO && now.isPresent()
                 ? new ExpiringSignature(Instant.ofEpochMilli(now.getAsLong()))
                 : null;
     }
@@ -159,7 +177,7 @@ final class Bucket {
 
     /** Like {@link #putIfAbsent}, for a key that others may want while this process is frozen amid its request. */
     boolean contend(String key, long length, Supplier<InputStream> content) {
-        boolean isStaged = staged.isNeeded();
+        boolean isStaged = isMinio();
         try {
             return putIfAbsent(key, length, content, creating(key, length), isStaged);
         } catch (StoreException failure) {
@@ -170,7 +188,8 @@ final class Bucket {
     /** Without a condition, for a key that is never given other bytes. */
     void put(String key, long length, Supplier<InputStream> content) {
         String md5 = md5Of(key, content);
-        noteVersionIn(creating(key, length)
+        noteVersionIn(new Attempts("write", location(key), length)
+                .within(deleteBudget, () -> 0)
                 .run(timeout -> client.putObject(
                         put -> put.bucket(name).key(key).contentMD5(md5).overrideConfiguration(timeout),
                         bodyOf(length, content))));
@@ -220,14 +239,14 @@ final class Bucket {
                                 .metadata(Map.of(WRITE_TOKEN, token))
                                 .overrideConfiguration(timeout),
                         body);
-                staged.learnFrom(reply.sdkHttpResponse());
+                learnFrom(reply.sdkHttpResponse());
                 noteVersionIn(reply);
                 return true;
             } catch (S3Exception refusal) {
                 if (refusal.statusCode() != 412) {
                     throw refusal;
                 }
-                staged.learnFrom(refusal.awsErrorDetails().sdkHttpResponse());
+                learnFrom(refusal.awsErrorDetails().sdkHttpResponse());
                 return attempts.isRetry() && token.equals(tokenOf(key));
             }
         };

@@ -89,9 +89,12 @@ final class Refusals {
     private static String rightsFor(String action) {
         return switch (action) {
             case "create" -> "s3:PutObject. If the bucket's policy demands encryption, set " + Encryption.KIND_VARIABLE;
+            case "write" ->
+                "s3:PutObject without a condition. The log's objects are sent without If-None-Match, so a bucket"
+                        + " policy that enforces conditional writes (s3:if-none-match) must leave out the store's prefix";
             case "read" -> "s3:GetObject and s3:ListBucket";
             case "list" -> "s3:ListBucket";
-            case "delete", "delete from" -> "s3:DeleteObject";
+            case "delete", "delete from" -> "s3:DeleteObject, also for deletes without If-Match";
             default -> "the right to do so";
         };
     }

@@ -212,6 +212,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public boolean canFill() {
+        return bucket.canFill();
+    }
+
+    @Override
     public boolean keepsVersions() {
         return deletions.keepsVersions();
     }

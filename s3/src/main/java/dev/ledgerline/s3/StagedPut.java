@@ -2,12 +2,9 @@ package dev.ledgerline.s3;
 
 import dev.ledgerline.core.store.StoreException;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -21,29 +18,9 @@ final class StagedPut {
     private final S3Client client;
     private final String bucket;
 
-    /** Set once, so that no write takes a way which the check of the store, that makes the first writes, has not tried. */
-    private final AtomicReference<@Nullable Boolean> isMinio = new AtomicReference<>();
-
     StagedPut(S3Client client, String bucket) {
         this.client = client;
         this.bucket = bucket;
-    }
-
-    /** @param reply one that decided a conditional PUT */
-    void learnFrom(SdkHttpResponse reply) {
-        isMinio.compareAndSet(null, isFromMinio(reply));
-    }
-
-    static boolean isFromMinio(SdkHttpResponse reply) {
-        return reply.firstMatchingHeader("Server").orElse("").startsWith("MinIO");
-    }
-
-    boolean isKnownNeedless() {
-        return Boolean.FALSE.equals(isMinio.get());
-    }
-
-    boolean isNeeded() {
-        return Boolean.TRUE.equals(isMinio.get());
     }
 
     /** Where a PUT would be told of a full disk, every attempt at a part is told that its body was incomplete. */

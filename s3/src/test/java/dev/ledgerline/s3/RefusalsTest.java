@@ -8,10 +8,24 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RefusalsTest {
+    @Test
+    void aPolicyThatEnforcesConditionalWritesIsNamed() throws IOException {
+        try (RelayedStore bucket = new RelayedStore(64 << 20)) {
+            bucket.relay.script(FaultyRelay.error(403, "AccessDenied"));
+
+            StoreException failure =
+                    catchThrowableOfType(StoreException.class, () -> bucket.store.put("slot", text("x")));
+
+            assertThat(StoreException.localCodeOf(failure)).isEqualTo(ErrorCode.FORBIDDEN);
+            assertThat(failure.detail()).contains("enforces conditional writes", "s3:if-none-match");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "403, AccessDenied, FORBIDDEN, s3:PutObject",

@@ -44,13 +44,13 @@ public final class Ballast {
 
     /** Whether what room the store has is not that of a ballast which was given up in order to free it. */
     public static boolean isRoomSpare(Store root) {
-        return root.size(forAlter(root).name) >= 0 && root.size(forFreeing(root).name) >= 0;
+        return !root.canFill() || (root.size(forAlter(root).name) >= 0 && root.size(forFreeing(root).name) >= 0);
     }
 
-    /** Writes the object if there is room, unless it is in place and has {@code bytes}. */
+    /** Writes the object if there is room, unless it is in place and has {@code bytes}, or the store cannot fill. */
     public void restore(long bytes) {
         try {
-            if (root.size(name) < Math.max(leastBytes, bytes)) {
+            if (root.canFill() && root.size(name) < Math.max(leastBytes, bytes)) {
                 root.delete(List.of(name));
                 write(Math.max(leastBytes, bytes * 3 / 2));
             }

@@ -187,6 +187,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public boolean canFill() {
+        return parent.canFill();
+    }
+
+    @Override
     public boolean keepsVersions() {
         return parent.keepsVersions();
     }

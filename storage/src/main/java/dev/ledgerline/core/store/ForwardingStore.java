@@ -151,6 +151,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public boolean canFill() {
+        return inner.canFill();
+    }
+
+    @Override
     public boolean keepsVersions() {
         return inner.keepsVersions();
     }

@@ -182,6 +182,11 @@ public interface Store {
         return null;
     }
 
+    /** False only if the store is known to have no limit on its room. Does no I/O, and is known after a create. */
+    default boolean canFill() {
+        return true;
+    }
+
     /** Whether this is a versioned bucket. Does no I/O, and is known once this process has created an object. */
     default boolean keepsVersions() {
         return false;
