@@ -1,6 +1,9 @@
 package dev.ledgerline.bench.command;
 
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.bench.rig.ClusterSettings;
+import dev.ledgerline.bench.rig.Fault;
 import dev.ledgerline.bench.rig.Workspace;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +28,10 @@ abstract class LocalBenchmark extends ReportingCommand {
     @Override
     public final Integer call() {
         ClusterSettings settings = complete(cluster.settings(table.profile()));
+        if (table.profile() != Profile.AMAZON
+                && settings.faults().stream().anyMatch(fault -> fault.whom() == Fault.Whom.STORE)) {
+            throw LedgerlineException.badRequest("A --fault of the store needs --profile amazon.");
+        }
         try (Workspace workspace = table.open(cluster.scratch(), settings)) {
             return run(workspace, settings);
         }

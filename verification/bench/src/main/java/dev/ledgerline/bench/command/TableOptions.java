@@ -41,7 +41,7 @@ final class TableOptions {
 
     @Option(
             names = "--profile",
-            description = "directory, or MinIO behind a relay: distant or narrow (default: ${DEFAULT-VALUE}).")
+            description = "directory, or MinIO behind a relay: distant, amazon or narrow (default: ${DEFAULT-VALUE}).")
     private Profile profile = Profile.DIRECTORY;
 
     @Option(
@@ -73,7 +73,7 @@ final class TableOptions {
         }
         if (keep != null) {
             throw LedgerlineException.badRequest(
-                    "--keep needs --profile distant or narrow. Keep a table in a directory with `synth` and --store.");
+                    "--keep needs --profile distant, amazon or narrow. Keep a table in a directory with `synth` and --store.");
         }
         if (store == null) {
             return Workspace.synthesized(scratch, spec, cluster.launcher());

@@ -12,7 +12,7 @@ record Targets(
     static Targets of(History history) {
         return switch (history.header().load().profile()) {
             case DIRECTORY -> new Targets(20, 20, 20, 50, 5);
-            case DISTANT -> new Targets(80, 120, 200, 250, 10);
+            case DISTANT, AMAZON -> new Targets(80, 120, 200, 250, 10);
             case NARROW -> new Targets(50, 50, 75, 250, 10);
         };
     }

@@ -38,7 +38,7 @@ public final class Job {
             boolean right) {
         /** See {@link Recovery#printAgainst}. */
         public void printRecoveryAgainst(History baseline, PrintWriter out) {
-            faults.forEach(done -> new Recovery(history).printAgainst(baseline, describe(done), done.atMicros(), out));
+            faults.forEach(done -> new Recovery(history).printAgainst(baseline, done.describe(), done.atMicros(), out));
         }
     }
 
@@ -96,7 +96,7 @@ public final class Job {
                 timeUse.print(Window.measured(history), out);
             }
             for (FaultSchedule.Done done : faults) {
-                new Recovery(history).print(describe(done), done.atMicros(), out);
+                new Recovery(history).print(done.describe(), done.atMicros(), out);
             }
             Lines.print(out, "%n%s", traffic);
             monitor.printTotals(out);
@@ -121,10 +121,6 @@ public final class Job {
             }
             return new Outcome(history, faults, monitor.samples(), cluster.peakResidentBytes(), right);
         }
-    }
-
-    private static String describe(FaultSchedule.Done done) {
-        return "Fault " + done.fault() + " (coordinator " + done.coordinator() + ")";
     }
 
     /** A table that keeps its first sequencer has one. */

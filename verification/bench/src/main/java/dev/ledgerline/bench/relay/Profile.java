@@ -9,6 +9,8 @@ public enum Profile {
     DIRECTORY,
     /** Amazon's published times, with an assumed share of stalls. */
     DISTANT,
+    /** The distant store with Amazon's name and {@linkplain RateLimits limits}. Coordinators reach it by TLS, at several addresses. */
+    AMAZON,
     /** One server nearby, behind a link that all its clients share. */
     NARROW;
 
@@ -23,7 +25,7 @@ public enum Profile {
                 switch (this) {
                     case DIRECTORY -> 0;
                     case NARROW -> 10;
-                    case DISTANT ->
+                    case DISTANT, AMAZON ->
                         (isRead ? logNormal(25, 100, random) : logNormal(50, 140, random))
                                 + (random.nextInt(REQUESTS_PER_STALL) == 0 ? random.nextDouble(200, 1_000) : 0);
                 };
@@ -33,7 +35,7 @@ public enum Profile {
     double bytesPerSecond() {
         return switch (this) {
             case DIRECTORY -> Double.POSITIVE_INFINITY;
-            case DISTANT -> 85e6;
+            case DISTANT, AMAZON -> 85e6;
             case NARROW -> 200e6;
         };
     }

@@ -12,7 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.function.ToLongFunction;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -50,32 +51,35 @@ final class RelayedConnection implements AutoCloseable {
     /** Less than any server keeps an idle connection. */
     private static final long LONGEST_IDLE_NANOS = 10_000_000_000L;
 
+    private static final Pattern DELETED_KEY = Pattern.compile("<Key>(.*?)</Key>");
+
     private final DefaultBHttpServerConnection client = new DefaultBHttpServerConnection("http", Http1Config.DEFAULT);
     private final Shards shards;
     private final Link link;
-    private final ToLongFunction<Boolean> delays;
-    private final Tally tally;
+    private final Relay relay;
+    private final BooleanSupplier isSilent;
     private final byte[] piece = new byte[PIECE_BYTES];
     private final Map<InetSocketAddress, Upstream> upstreams = new HashMap<>();
 
     private record Upstream(DefaultBHttpClientConnection connection, long usedNanos) {}
 
-    /** @param delays draws the nanoseconds to add to a request, given whether it is a read */
-    RelayedConnection(Socket socket, Shards shards, Link link, ToLongFunction<Boolean> delays, Tally tally)
+    RelayedConnection(Socket socket, Relay relay, Shards shards, Link link, BooleanSupplier isSilent)
             throws IOException {
         this.shards = shards;
         this.link = link;
-        this.delays = delays;
-        this.tally = tally;
+        this.relay = relay;
+        this.isSilent = isSilent;
         client.bind(socket);
     }
 
     /** Returns when either side has closed the connection. */
     void serve() throws IOException {
+        requireAudible();
         try {
             for (ClassicHttpRequest request; (request = client.receiveRequestHeader()) != null; ) {
-                if (request.getPath().equals(Relay.REPORT_PATH)) {
-                    report(request);
+                requireAudible();
+                if (request.getPath().startsWith(Relay.REPORT_PATH)) {
+                    send(replyOf(HttpStatus.SC_OK, relay.control(request.getMethod(), request.getPath())));
                 } else if (!relay(request)) {
                     return;
                 }
@@ -85,13 +89,43 @@ final class RelayedConnection implements AutoCloseable {
         }
     }
 
-    private void report(ClassicHttpRequest request) throws IOException, HttpException {
-        ClassicHttpResponse reply = new BasicClassicHttpResponse(HttpStatus.SC_OK);
-        reply.setEntity(new StringEntity(tally.report()));
-        reply.setHeader(HttpHeaders.CONTENT_LENGTH, reply.getEntity().getContentLength());
-        if (request.getMethod().equals("DELETE")) {
-            tally.clear();
+    private void requireAudible() throws IOException {
+        if (isSilent.getAsBoolean()) {
+            throw new IOException("The address has gone silent.");
         }
+    }
+
+    private static ClassicHttpResponse replyOf(int status, String text) {
+        ClassicHttpResponse reply = new BasicClassicHttpResponse(status);
+        reply.setEntity(new StringEntity(text));
+        reply.setHeader(HttpHeaders.CONTENT_LENGTH, reply.getEntity().getContentLength());
+        return reply;
+    }
+
+    /** Amazon counts each key of a batch of deletes as a write. */
+    private boolean isWithinLimits(ClassicHttpRequest request, boolean isRead) throws IOException, HttpException {
+        List<String> keys = List.of(RateLimits.keyOf(request.getPath()));
+        if (request.getPath().contains("?delete") && request.getEntity() != null) {
+            request.setEntity(new BufferedHttpEntity(request.getEntity()));
+            keys = DELETED_KEY
+                    .matcher(EntityUtils.toString(request.getEntity(), StandardCharsets.UTF_8))
+                    .results()
+                    .map(key -> key.group(1))
+                    .toList();
+        }
+        return keys.isEmpty() || relay.limits().admits(keys.get(0), isRead, keys.size(), System.nanoTime());
+    }
+
+    private void slowDown(ClassicHttpRequest request, long drawnNanos) throws IOException, HttpException {
+        EntityUtils.consume(request.getEntity());
+        ClassicHttpResponse reply = replyOf(
+                HttpStatus.SC_SERVICE_UNAVAILABLE,
+                "<Error><Code>SlowDown</Code><Message>Too many requests.</Message></Error>");
+        if (request.getMethod().equals("HEAD")) {
+            reply.setEntity(null);
+        }
+        Threads.sleepUntil(System.nanoTime() + drawnNanos);
+        relay.tally().add(new Tally.Passage(kindOf(request, reply), drawnNanos, drawnNanos, 0, 0, 0));
         send(reply);
     }
 
@@ -99,12 +133,17 @@ final class RelayedConnection implements AutoCloseable {
     private boolean relay(ClassicHttpRequest request) throws IOException, HttpException {
         long arrivedNanos = System.nanoTime();
         String method = request.getMethod();
-        long drawnNanos = delays.applyAsLong(method.equals("GET") || method.equals("HEAD"));
+        boolean isRead = method.equals("GET") || method.equals("HEAD") || method.equals("OPTIONS");
+        long drawnNanos = relay.drawDelayNanos(isRead);
         if (request.removeHeaders(HttpHeaders.EXPECT)) {
             client.sendResponseHeader(new BasicClassicHttpResponse(HttpStatus.SC_CONTINUE));
             client.flush();
         }
         client.receiveRequestEntity(request);
+        if (relay.playsAmazon() && !isWithinLimits(request, isRead)) {
+            slowDown(request, drawnNanos);
+            return true;
+        }
         Body upload = Body.of(request, this);
         List<DefaultBHttpClientConnection> servers = new ArrayList<>();
         for (InetSocketAddress address : shards.serversFor(request.getPath())) {
@@ -133,13 +172,14 @@ final class RelayedConnection implements AutoCloseable {
         try {
             send(reply);
         } finally {
-            tally.add(new Tally.Passage(
-                    kindOf(request, reply),
-                    drawnNanos,
-                    heldNanos,
-                    answeredNanos - sentNanos,
-                    upload == null ? 0 : upload.bytes,
-                    download == null ? 0 : download.bytes));
+            relay.tally()
+                    .add(new Tally.Passage(
+                            kindOf(request, reply),
+                            drawnNanos,
+                            heldNanos,
+                            answeredNanos - sentNanos,
+                            upload == null ? 0 : upload.bytes,
+                            download == null ? 0 : download.bytes));
         }
         if (upload != null && reply.getCode() >= HttpStatus.SC_BAD_REQUEST) {
             close(); // MinIO hangs up after refusing a write, without saying so.
@@ -164,6 +204,10 @@ final class RelayedConnection implements AutoCloseable {
     }
 
     private void send(ClassicHttpResponse reply) throws IOException, HttpException {
+        requireAudible();
+        if (relay.playsAmazon()) {
+            reply.setHeader(HttpHeaders.SERVER, "AmazonS3");
+        }
         client.sendResponseHeader(reply);
         client.sendResponseEntity(reply);
         client.flush();
@@ -223,7 +267,7 @@ final class RelayedConnection implements AutoCloseable {
     private static String kindOf(ClassicHttpRequest request, ClassicHttpResponse reply) {
         String method = request.getMethod();
         if (reply.getCode() >= HttpStatus.SC_BAD_REQUEST) {
-            return method + " " + reply.getCode();
+            return (Shards.isListing(request.getPath()) ? "LIST" : method) + " " + reply.getCode();
         } else if (Shards.isListing(request.getPath())) {
             return "LIST";
         } else if (request.getPath().contains("?delete")) {
@@ -258,6 +302,7 @@ final class RelayedConnection implements AutoCloseable {
 
         @Override
         public void writeTo(OutputStream out) throws IOException {
+            via.requireAudible();
             InputStream in = getContent();
             long startNanos = System.nanoTime();
             for (int count; (count = in.readNBytes(via.piece, 0, PIECE_BYTES)) > 0; bytes += count) {
@@ -266,6 +311,7 @@ final class RelayedConnection implements AutoCloseable {
                 if (dueNanos - nowNanos > SHORTEST_SLEEP_NANOS) {
                     Threads.sleepUntil(dueNanos);
                 }
+                via.requireAudible();
                 out.write(via.piece, 0, count);
             }
         }

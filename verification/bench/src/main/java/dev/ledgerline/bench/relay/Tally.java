@@ -3,6 +3,7 @@ package dev.ledgerline.bench.relay;
 import dev.ledgerline.bench.Lines;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -25,6 +26,12 @@ final class Tally {
         long bytesDown;
     }
 
+    // S3 Standard in us-east-1.
+    private static final double DOLLARS_PER_READ = 0.4e-6;
+    private static final double DOLLARS_PER_WRITE = 5e-6;
+
+    private static final Duration MONTH = Duration.ofDays(30);
+
     private final Map<String, Row> rows = new TreeMap<>();
     private long sinceNanos = System.nanoTime();
 
@@ -43,12 +50,14 @@ final class Tally {
     }
 
     synchronized String report() {
+        return report((System.nanoTime() - sinceNanos) / 1e9);
+    }
+
+    synchronized String report(double seconds) {
         StringWriter text = new StringWriter();
         PrintWriter out = new PrintWriter(text);
         Lines.print(
-                out,
-                "The store's requests in %.0f s. The relay added these times to the server's own, in ms",
-                (System.nanoTime() - sinceNanos) / 1e9);
+                out, "The store's requests in %.0f s. The relay added these times to the server's own, in ms", seconds);
         Lines.print(
                 out,
                 "%-12s %9s %9s %9s %9s %9s %9s %10s %11s %11s",
@@ -75,7 +84,27 @@ final class Tally {
                 millis(row.error, 99),
                 millis(row.server, 50),
                 millis(row.server, 99)));
+        printBill(seconds, out);
         return text.toString();
+    }
+
+    /** Deletes and the server's own failures are free. */
+    private void printBill(double seconds, PrintWriter out) {
+        double reads = count("(GET|HEAD|OPTIONS)( range| 4..)?") / seconds;
+        double writes = count("(PUT|POST|LIST)( 4..)?") / seconds;
+        Lines.print(
+                out,
+                "A month of these requests at Amazon's prices: $%,.0f (%,.1f reads and %,.1f writes or listings a second)",
+                (reads * DOLLARS_PER_READ + writes * DOLLARS_PER_WRITE) * MONTH.toSeconds(),
+                reads,
+                writes);
+    }
+
+    private long count(String kinds) {
+        return rows.entrySet().stream()
+                .filter(row -> row.getKey().matches(kinds))
+                .mapToLong(row -> row.getValue().added.getTotalCount())
+                .sum();
     }
 
     private static double millis(Histogram micros, double percentile) {

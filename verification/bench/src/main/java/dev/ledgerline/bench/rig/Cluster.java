@@ -81,7 +81,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     void harm(int index, Fault.Harm harm) {
-        if (harm.lasts()) {
+        if (harm.lasts() && !harm.hitsStore()) {
             unresponsive.add(index);
         }
         switch (harm) {
@@ -91,6 +91,7 @@ public final class Cluster implements AutoCloseable {
             case SLOW -> coordinator(index).throttle();
             case RESTART -> coordinator(index).restart();
             case JOIN -> start(index);
+            case SILENCE, THROTTLE -> workspace.relayedStore().orElseThrow().setHarm(harm, true);
         }
     }
 
@@ -99,6 +100,7 @@ public final class Cluster implements AutoCloseable {
             case KILL -> coordinator(index).restartEmpty();
             case FREEZE, SLOW -> coordinator(index).resume();
             case CUT_OFF, MUTE, DEAFEN -> network.reconnect(index);
+            case SILENCE, THROTTLE -> workspace.relayedStore().orElseThrow().setHarm(harm, false);
             case RESTART, JOIN -> throw new IllegalArgumentException(harm + " does not last.");
         }
         unresponsive.remove(index);

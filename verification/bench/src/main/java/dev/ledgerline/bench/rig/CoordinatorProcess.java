@@ -38,12 +38,11 @@ final class CoordinatorProcess {
                         "--advertise=" + network.advertisedUrl(),
                         "--memory=" + settings.memoryBytes(),
                         "--spill-cap=" + settings.spillCapBytes())));
-        if (network.store() != null) {
-            Minio.connect(command, network.store());
+        if (network.storeUrl() != null) {
+            Minio.connect(command, network.storeUrl());
         }
-        if (network.hostsFile() != null) {
-            String option = "\"-Djdk.net.hosts.file=" + network.hostsFile() + "\"";
-            command.environment().merge("JDK_JAVA_OPTIONS", option, (others, own) -> others + " " + own);
+        for (String option : network.jvmOptions()) {
+            command.environment().merge("JDK_JAVA_OPTIONS", '"' + option + '"', (others, own) -> others + " " + own);
         }
         this.process = workspace.start(command, log);
     }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Harm that a run does to its coordinators. The times count from the start of the warm-up.
+ * Harm that a run does to its coordinators or their store. The times count from the start of the warm-up.
  *
  * @param until when it is undone, if it is: a killed coordinator then starts again with an empty local directory
  */
@@ -30,7 +30,15 @@ public record Fault(
         /** SIGTERM, and a new start on its disk. Of several, each waits until the one before is ready. */
         RESTART,
         /** One more starts, which no client has been told of. */
-        JOIN;
+        JOIN,
+        /** One of the store's addresses answers nothing, and its name still resolves to it. */
+        SILENCE,
+        /** The store allows 200 reads and 50 writes a second. */
+        THROTTLE;
+
+        boolean hitsStore() {
+            return this == SILENCE || this == THROTTLE;
+        }
 
         boolean needsGates() {
             return this == CUT_OFF || this == MUTE || this == DEAFEN;
@@ -44,7 +52,8 @@ public record Fault(
     public enum Whom {
         SEQUENCER,
         FOLLOWER,
-        ALL
+        ALL,
+        STORE
     }
 
     private static final String SECOND = "(\\d{1,6}(?:\\.\\d{1,3})?)";
@@ -58,6 +67,10 @@ public record Fault(
         if ((until != null && !harm.lasts()) || (harm == Harm.JOIN && whom != Whom.FOLLOWER)) {
             throw LedgerlineException.badRequest(
                     "A --fault that restarts or joins takes one time, as in restart:all@90 or join:follower@90.");
+        }
+        if (harm.hitsStore() != (whom == Whom.STORE)) {
+            throw LedgerlineException.badRequest(
+                    "A --fault can only silence or throttle the store, and does that to nothing else.");
         }
     }
 
@@ -77,7 +90,8 @@ public record Fault(
 
     /** Whether so many coordinators have one for it to hit, and one that serves afterwards. */
     public boolean suits(int coordinators) {
-        boolean leavesOne = until != null || !harm.lasts() || (whom != Whom.ALL && coordinators > 1);
+        boolean leavesOne =
+                until != null || harm.hitsStore() || !harm.lasts() || (whom != Whom.ALL && coordinators > 1);
         return leavesOne && (coordinators > 1 || whom != Whom.FOLLOWER || harm == Harm.JOIN);
     }
 

@@ -14,7 +14,13 @@ import java.util.stream.IntStream;
 /** Does each {@link Fault} to a cluster at its time. */
 public final class FaultSchedule implements AutoCloseable {
     /** A fault, and when it really happened. */
-    public record Done(Fault fault, int coordinator, long atMicros) {}
+    public record Done(Fault fault, int coordinator, long atMicros) {
+        public String describe() {
+            return "Fault " + fault + (fault.harm().hitsStore() ? "" : " (coordinator " + coordinator + ")");
+        }
+    }
+
+    private static final int NO_COORDINATOR = -1;
 
     /** The sequencer is looked up this long before, so that a slow answer does not delay the fault. */
     private static final Duration LOOK_UP = Duration.ofSeconds(1);
@@ -62,7 +68,9 @@ public final class FaultSchedule implements AutoCloseable {
     }
 
     private List<Integer> victimsOf(Fault fault) {
-        if (fault.whom() == Fault.Whom.ALL) {
+        if (fault.whom() == Fault.Whom.STORE) {
+            return List.of(NO_COORDINATOR);
+        } else if (fault.whom() == Fault.Whom.ALL) {
             return places().filter(cluster::hasStarted).boxed().toList();
         }
         String sequencer = awaitSequencer();

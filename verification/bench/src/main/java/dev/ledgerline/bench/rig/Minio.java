@@ -83,11 +83,16 @@ final class Minio {
 
     /** The same for a process that is about to be started. */
     static ProcessBuilder connect(ProcessBuilder command, InetSocketAddress endpoint) {
-        command.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
+        return connect(command, Loopback.url(endpoint));
+    }
+
+    static ProcessBuilder connect(ProcessBuilder command, String url) {
+        // The store is on this machine, so no proxy may be asked for it.
+        command.environment().keySet().removeIf(name -> name.matches("AWS_.*|(?i)https?_proxy"));
         command.environment()
                 .putAll(Map.of(
                         "AWS_ENDPOINT_URL_S3",
-                        Loopback.url(endpoint),
+                        url,
                         "AWS_REGION",
                         "us-east-1",
                         "AWS_ACCESS_KEY_ID",

@@ -23,15 +23,15 @@ final class Network implements AutoCloseable {
      *
      * @param url where clients reach it
      * @param advertisedUrl where other coordinators do
-     * @param hostsFile by which it resolves names, if it is gated
-     * @param store where it reaches the relay, if there is one
+     * @param jvmOptions by which it resolves names, and trusts the store
+     * @param storeUrl where it reaches the relay, if there is one
      */
     record Attachment(
             InetSocketAddress listen,
             String url,
             String advertisedUrl,
-            @Nullable Path hostsFile,
-            @Nullable InetSocketAddress store) {}
+            List<String> jvmOptions,
+            @Nullable String storeUrl) {}
 
     private static final int CLIENTS = -1;
     private static final int STORE = -2;
@@ -42,19 +42,12 @@ final class Network implements AutoCloseable {
     private final List<Attachment> attachments;
 
     Network(Workspace workspace, int coordinators, boolean gated) {
-        InetSocketAddress relay =
-                workspace.relayedStore().map(RelayedStore::address).orElse(null);
         List<InetSocketAddress> listens = Stream.generate(Loopback::freeAddress)
                 .distinct()
                 .limit(coordinators)
                 .toList();
         attachments = IntStream.range(0, coordinators)
-                .mapToObj(index -> {
-                    String url = Loopback.url(listens.get(index));
-                    return gated
-                            ? gate(index, listens, relay, workspace)
-                            : new Attachment(listens.get(index), url, url, null, relay);
-                })
+                .mapToObj(index -> attach(index, listens, gated, workspace))
                 .toList();
     }
 
@@ -80,29 +73,46 @@ final class Network implements AutoCloseable {
         return mute.contains(from) || deaf.contains(to);
     }
 
-    private Attachment gate(
-            int index, List<InetSocketAddress> listens, @Nullable InetSocketAddress relay, Workspace workspace) {
+    private Attachment attach(int index, List<InetSocketAddress> listens, boolean gated, Workspace workspace) {
         InetSocketAddress listen = listens.get(index);
-        InetSocketAddress forClients = open(CLIENTS, 0, index, listen);
-        Path hosts = workspace.newFolder("network").resolve("hosts");
-        for (int peer = 0; peer < listens.size(); peer++) {
-            open(peer, listen.getPort(), index, listen);
+        List<String> hosts = new ArrayList<>();
+        List<String> jvmOptions = new ArrayList<>();
+        for (int peer = 0; gated && peer < listens.size(); peer++) {
+            open(hostFor(peer), listen.getPort(), peer, index, listen);
+            hosts.add(hostFor(index) + " " + nameOf(peer));
         }
-        Lines.toFile(hosts, out -> IntStream.range(0, listens.size())
-                .forEach(peer -> out.println(hostFor(index) + " " + nameOf(peer))));
+        RelayedStore store = workspace.relayedStore().orElse(null);
+        TlsEndpoint tls = store == null ? null : store.tls();
+        String storeUrl = null;
+        if (tls != null) {
+            for (InetSocketAddress address : tls.addresses()) {
+                String gateHost = "127.1." + index + "." + address.getAddress().getAddress()[3];
+                InetSocketAddress reached = gated ? open(gateHost, tls.port(), index, STORE, address) : address;
+                hosts.add(reached.getHostString() + " " + TlsEndpoint.HOST);
+            }
+            jvmOptions.addAll(tls.clientJvmOptions());
+            storeUrl = tls.url();
+        } else if (store != null) {
+            InetSocketAddress relay = store.address();
+            storeUrl = Loopback.url(gated ? open(hostFor(index), relay.getPort(), index, STORE, relay) : relay);
+        }
+        if (!hosts.isEmpty()) {
+            Path file = workspace.newFolder("network").resolve("hosts");
+            Lines.toFile(file, out -> hosts.forEach(out::println));
+            jvmOptions.add("-Djdk.net.hosts.file=" + file);
+        }
         return new Attachment(
                 listen,
-                Loopback.url(forClients),
-                "http://" + nameOf(index) + ":" + listen.getPort(),
-                hosts,
-                relay == null ? null : open(index, relay.getPort(), STORE, relay));
+                Loopback.url(gated ? open(hostFor(CLIENTS), 0, CLIENTS, index, listen) : listen),
+                gated ? "http://" + nameOf(index) + ":" + listen.getPort() : Loopback.url(listen),
+                jvmOptions,
+                storeUrl);
     }
 
-    private InetSocketAddress open(int from, int port, int to, InetSocketAddress target) {
-        Gate gate = new Gate(
-                new InetSocketAddress(hostFor(from), port), target, () -> isCut(from, to), () -> isCut(to, from));
+    private InetSocketAddress open(String host, int port, int from, int to, InetSocketAddress target) {
+        Gate gate = new Gate(new InetSocketAddress(host, port), target, () -> isCut(from, to), () -> isCut(to, from));
         gates.add(gate);
-        return new InetSocketAddress(hostFor(from), gate.port());
+        return new InetSocketAddress(host, gate.port());
     }
 
     /** Where the gates are that this coordinator, or the clients, connect to. */

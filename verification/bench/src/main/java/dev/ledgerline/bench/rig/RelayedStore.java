@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class RelayedStore {
     private final Map<String, ProcessHandle> processes;
     private final InetSocketAddress serverAddress;
     private final InetSocketAddress address = Loopback.freeAddress();
+    private final @Nullable TlsEndpoint tls;
 
     /**
      * @param spec null for whichever table is kept
@@ -62,6 +64,7 @@ public final class RelayedStore {
             @Nullable Consumer<Workspace> contents) {
         Path program = Minio.find(settings.minio());
         this.profile = settings.profile();
+        this.tls = profile == Profile.AMAZON ? TlsEndpoint.create(workspace) : null;
         this.data = workspace.newFolder("objects");
         Path bucket = data.resolve(BUCKET);
         Path keep = settings.keep();
@@ -87,13 +90,17 @@ public final class RelayedStore {
         CpuSet cores = cluster.cores().others();
         Minio server = new Minio(workspace, program, data, cores);
         this.serverAddress = server.address();
-        ProcessBuilder relay = Launcher.command(List.of(
+        List<String> arguments = new ArrayList<>(List.of(
                 "bench",
                 "relay",
                 "--profile=" + profile,
                 "--seed=" + settings.seed(),
                 "--listen=" + Loopback.hostAndPort(address),
                 "--to=" + Loopback.hostAndPort(server.address())));
+        if (tls != null) {
+            arguments.addAll(tls.relayOptions());
+        }
+        ProcessBuilder relay = Launcher.command(arguments);
         Path log = workspace.newFolder("relay").resolve("log");
         Process relaying = workspace.start(cores.pin(relay), log);
         Loopback.awaitAnswer("The relay", relaying, log, address, Relay.REPORT_PATH);
@@ -121,6 +128,17 @@ public final class RelayedStore {
 
     public Profile profile() {
         return profile;
+    }
+
+    /** Null if coordinators too use {@link #address}. */
+    @Nullable
+    TlsEndpoint tls() {
+        return tls;
+    }
+
+    void setHarm(Fault.Harm harm, boolean isOn) {
+        String path = harm == Fault.Harm.SILENCE ? Relay.SILENCE_PATH : Relay.THROTTLE_PATH;
+        Loopback.send(isOn ? "PUT" : "DELETE", address, path);
     }
 
     InetSocketAddress address() {

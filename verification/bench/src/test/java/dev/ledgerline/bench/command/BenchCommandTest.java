@@ -170,6 +170,8 @@ class BenchCommandTest {
         List<Path> before = files(kept);
         assertThat(job("--profile=narrow", "--keep=" + kept, "--fault=freeze:follower@1-2", "--fault=kill:sequencer@1"))
                 .contains("20,000 live files", "Fault freeze:follower", "Fault kill:sequencer", "answers are right");
+        assertThat(job("--profile=amazon", "--keep=" + kept, "--fault=silence:store@1-2", "--fault=mute:follower@2"))
+                .contains("on the amazon store", "Fault silence:store", "at Amazon's prices", "answers are right");
 
         assertThat(files(kept)).isEqualTo(before);
         assertThat(folder.resolve("scratch")).isEmptyDirectory();

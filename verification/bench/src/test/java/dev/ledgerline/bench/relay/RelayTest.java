@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,36 @@ class RelayTest {
     }
 
     @Test
+    void eachPrefixHasAmazonsRatesUntilTheWholeStoreIsThrottled() {
+        RateLimits limits = new RateLimits();
+
+        assertThat(admittedInTenSeconds(limits, true, "/b/store/t/log/1", "/b?list-type=2&prefix=store%2Ft%2Fruns"))
+                .isCloseTo(57_750, within(10L));
+        assertThat(admittedInTenSeconds(limits, false, "/b/store/t/log/1", "/b/store/u/log/1"))
+                .isCloseTo(2 * 36_750, within(10L));
+        limits.setThrottled(true);
+        assertThat(admittedInTenSeconds(limits, true, "/b/store/t/log/1", "/b/store/u/log/1"))
+                .isCloseTo(2_100, within(10L));
+    }
+
+    private static long admittedInTenSeconds(RateLimits limits, boolean isRead, String... targets) {
+        return IntStream.range(0, 200_000)
+                .filter(i -> limits.admits(RateLimits.keyOf(targets[i % targets.length]), isRead, 1, i * 50_000L))
+                .count();
+    }
+
+    @Test
+    void theBillCountsAbsentObjectsButNeitherDeletesNorSlowDowns() {
+        Tally tally = new Tally();
+        Stream.of("DELETE", "GET 503", "PUT 503").forEach(kind -> tally.add(new Tally.Passage(kind, 0, 0, 0, 0, 0)));
+        assertThat(tally.report(1)).contains("$0 (");
+
+        Stream.of("GET 404", "GET range", "PUT", "LIST")
+                .forEach(kind -> tally.add(new Tally.Passage(kind, 0, 0, 0, 0, 0)));
+        assertThat(tally.report(1)).contains("$28 (2.0 reads and 2.0 writes");
+    }
+
+    @Test
     @Timeout(60)
     void bodiesAndSignedHeadersPassUnchangedAndAreCounted() throws IOException, InterruptedException {
         HttpServer echo = HttpServer.create(ANY_PORT, 0);
@@ -78,7 +110,7 @@ class RelayTest {
             assertThat(reply.headers().firstValue("Seen")).contains(object);
 
             // A request is counted once its reply has left.
-            while (relay.report().lines().count() < 4) {
+            while (relay.report().lines().count() < 5) {
                 Thread.sleep(10);
             }
             HttpRequest take = HttpRequest.newBuilder(
