@@ -101,8 +101,8 @@ class Cluster(unittest.TestCase):
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         return done.stdout
 
-    def http(self, method: str, route: str, body: object = None) -> Any:
-        content = None if body is None else json.dumps(body).encode()
+    def http(self, method: str, route: str, *lines: object) -> Any:
+        content = "\n".join(map(json.dumps, lines)).encode() or None
         headers = {"Authorization": f"Bearer {TOKENS['admin']}"}
         request = urllib.request.Request(f"{self.url}/v1/tables/{route}", content, headers, method=method)
         with urllib.request.urlopen(request) as reply:

@@ -88,12 +88,16 @@ class TableTest(rig.Cluster):
         whole, by_row = self.new_table(EVERY_TYPE.schema), self.new_table(EVERY_TYPE.schema, "id")
         whole.append(EVERY_TYPE)
         by_row.append(EVERY_TYPE)
+        by_group = self.new_table(EVERY_TYPE.schema)
+        for size in (1, 2):
+            self.register(by_group, EVERY_TYPE, {"path": f"{size}.parquet"}, row_group_size=size)
         oracle = engine()
         oracle.from_arrow(EVERY_TYPE).to_table("sample")
         draw = random.Random(7)
         for where in [random_condition(draw) for _ in range(150)]:
             expected = [n for n, holds in oracle.sql(f"SELECT id, {where} FROM sample").fetchall() if holds]
             self.assertEqual((ids(whole, where), ids(by_row, where)), (expected, expected), where)
+            self.assertEqual(ids(by_group, where), sorted(2 * expected), where)
 
     def test_literals_are_exact_and_statistics_hide_no_row(self) -> None:
         tables = [self.new_table(EVERY_TYPE.schema, *by) for by in ([], ["id"], SCALARS)]
@@ -124,6 +128,9 @@ class TableTest(rig.Cluster):
         }
         for table in tables:
             table.append(EVERY_TYPE)
+        tables.append(self.new_table(EVERY_TYPE.schema))
+        self.register(tables[-1], EVERY_TYPE, {"path": "a.parquet"}, row_group_size=1)
+        for table in tables:
             for where, expected in cases.items():
                 self.assertEqual(ids(table, where), expected, where)
         self.assertEqual(len(tables[1].scan("box.w = -1").files), 2)
@@ -318,7 +325,7 @@ class TableTest(rig.Cluster):
             file.write_bytes(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
             self.assertRaisesRegex(ledgerline.CorruptError, file.name, scan.to_table)
         file.write_bytes(sound[:70_000] + bytes([sound[70_000] ^ 1]) + sound[70_001:])
-        self.assertRaises(ledgerline.CorruptError, scan.to_dataset)
+        self.assertRaises(ledgerline.CorruptError, scan.to_dataset().to_table)
         with self.assertRaisesRegex(AssertionError, "at offset 65536 do not match their checksum"):
             self.command("verify", table.name, "--data")
         file.unlink()

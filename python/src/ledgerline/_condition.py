@@ -1,4 +1,4 @@
-"""Parses a condition of docs/conditions.md into a test of rows. Any other form is refused by name."""
+"""Parses a condition of docs/conditions.md into a test of rows and of bounds. Any other form is refused by name."""
 
 import functools
 import re
@@ -15,8 +15,8 @@ from ._terms import UNKNOWN, Comparand, Literal, ValueList, date_micros, like_re
 from ._values import micros_of
 from .errors import BadRequestError
 
-# Gives a boolean array, or a scalar that holds for all rows.
-type _Test = Callable[[pa.Table], Any]
+type Bounds = Callable[..., tuple[pa.Array, pa.Array] | None]
+"""For the steps of a path, the least and greatest value in each of some groups of rows, as far as they are known."""
 
 _TOKEN = re.compile(
     r"""[xX]?'(?:[^']|'')*' | "(?:[^"]|"")*" | `(?:[^`]|``)*`
@@ -24,8 +24,22 @@ _TOKEN = re.compile(
     re.VERBOSE,
 )
 _NUMBER = re.compile(r"(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d+)?")
-_MIRRORED = {"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+MIRRORED = {"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+_OPPOSITE = {"=": "<>", "<>": "=", "<": ">=", "<=": ">", ">": "<=", ">=": "<"}
 _CONSTANTS: dict[str, Literal] = {"null": None, "true": True, "false": False}
+
+
+@dataclass(frozen=True)
+class _Test:
+    """Each part gives a boolean array, or a scalar that holds for all. Of bounds, only false says anything."""
+
+    of_rows: Callable[[pa.Table], Any]
+    may_be_true: Callable[[Bounds], Any] = lambda bounds: UNKNOWN
+    may_be_false: Callable[[Bounds], Any] = lambda bounds: UNKNOWN
+    is_look_up: bool = False
+
+
+_NEVER_KNOWN = _Test(lambda rows: UNKNOWN)
 
 
 @dataclass(frozen=True)
@@ -35,6 +49,9 @@ class _Reference:
 
     def values(self, rows: pa.Table) -> pa.ChunkedArray:
         return pc.struct_field(rows[self.path[0]], self.path[1:]) if self.path[1:] else rows[self.path[0]]
+
+    def by_bounds(self, test: Callable[[pa.Array, pa.Array], pa.Array]) -> Callable[[Bounds], Any]:
+        return lambda bounds: UNKNOWN if (known := bounds(*self.path)) is None else test(*known)
 
 
 class Condition:
@@ -53,20 +70,29 @@ class Condition:
 
     def matches(self, rows: pa.Table) -> pa.ChunkedArray:
         """True, false or null for each row."""
-        result = self._test(rows)
-        return pa.repeat(result, rows.num_rows) if isinstance(result, pa.Scalar) else result
+        return _for_each(self._test.of_rows(rows), rows.num_rows)
+
+    def may_match(self, bounds: Bounds, groups: int) -> list[int]:
+        """The groups of rows that their bounds do not rule out."""
+        verdicts = _for_each(self._test.may_be_true(bounds), groups).to_pylist()
+        return [group for group, verdict in enumerate(verdicts) if verdict is not False]
+
+    @property
+    def is_look_up(self) -> bool:
+        """Whether it asks for single values of a column, which most groups of rows are likely to lack."""
+        return self._test.is_look_up
 
     def _any(self) -> _Test:
         tests = [self._all()]
         while self._take("or"):
             tests.append(self._all())
-        return _joined(pc.or_kleene, tests)
+        return _either(tests)
 
     def _all(self) -> _Test:
         tests = [self._factor()]
         while self._take("and"):
             tests.append(self._factor())
-        return _joined(pc.and_kleene, tests)
+        return _both(tests)
 
     def _factor(self) -> _Test:
         if self._take("not"):
@@ -76,7 +102,7 @@ class Condition:
             self._expect(")")
             return test
         subject = self._operand()
-        if self._tokens[-1] in _MIRRORED:
+        if self._tokens[-1] in MIRRORED:
             return _comparison(subject, self._tokens.pop(), self._operand())
         is_test = self._take("is")
         negated = self._take("not")
@@ -93,7 +119,7 @@ class Condition:
         if self._take("between"):
             lower = _comparison(subject, ">=", self._operand())
             self._expect("and")
-            return _joined(pc.and_kleene, [lower, _comparison(subject, "<=", self._operand())])
+            return _both([lower, _comparison(subject, "<=", self._operand())])
         if self._take("in"):
             return self._in(_reference(subject))
         if self._take("like"):
@@ -111,17 +137,17 @@ class Condition:
             literals.append(self._literal())
         self._expect(")")
         listed = ValueList(literals, column.kind)
-        return lambda rows: listed.holds(column.values(rows))
+        return _Test(lambda rows: listed.holds(column.values(rows)), column.by_bounds(listed.may_hold), is_look_up=True)
 
     def _like(self, column: _Reference) -> _Test:
         pattern = self._literal()
         escape = self._literal() if self._take("escape") else ""
         if not isinstance(pattern, str) or not isinstance(escape, str):
-            return lambda rows: UNKNOWN
+            return _NEVER_KNOWN
         if column.kind != pa.string():
             raise ValueError("LIKE on a column that is not a string")
         regex = like_regex(pattern, escape)
-        return lambda rows: pc.match_substring_regex(column.values(rows), regex)
+        return _Test(lambda rows: pc.match_substring_regex(column.values(rows), regex))
 
     def _operand(self) -> _Reference | Literal:
         token = self._tokens[-1]
@@ -178,35 +204,61 @@ def _reference(operand: _Reference | Literal) -> _Reference:
     return operand
 
 
-def _joined(operator: Callable[[Any, Any], Any], tests: Sequence[_Test]) -> _Test:
+def _for_each(result: Any, count: int) -> Any:
+    return pa.repeat(result, count) if isinstance(result, pa.Scalar) else result
+
+
+def _joined[T](operator: Callable[[Any, Any], Any], parts: Sequence[Callable[[T], Any]]) -> Callable[[T], Any]:
+    return lambda given: functools.reduce(operator, (part(given) for part in parts))
+
+
+def _both(tests: Sequence[_Test]) -> _Test:
+    return _combined(tests, pc.and_kleene, pc.or_kleene, any(test.is_look_up for test in tests))
+
+
+def _either(tests: Sequence[_Test]) -> _Test:
+    return _combined(tests, pc.or_kleene, pc.and_kleene, all(test.is_look_up for test in tests))
+
+
+def _combined(tests: Sequence[_Test], operator: Any, its_dual: Any, is_look_up: bool) -> _Test:
     if len(tests) == 1:
         return tests[0]
-    return lambda rows: functools.reduce(operator, (test(rows) for test in tests))
+    return _Test(
+        _joined(operator, [test.of_rows for test in tests]),
+        _joined(operator, [test.may_be_true for test in tests]),
+        _joined(its_dual, [test.may_be_false for test in tests]),
+        is_look_up,
+    )
 
 
 def _negated(test: _Test) -> _Test:
-    return lambda rows: pc.invert(test(rows))
+    return _Test(lambda rows: pc.invert(test.of_rows(rows)), test.may_be_false, test.may_be_true)
 
 
 def _same(column: _Reference, literal: Literal) -> _Test:
     """Equality that is never unknown."""
     if literal is None:
-        return lambda rows: pc.is_null(column.values(rows))
+        return _Test(lambda rows: pc.is_null(column.values(rows)))
     equal = _comparison(column, "=", literal)
-    return lambda rows: pc.coalesce(equal(rows), False)
+    return _Test(lambda rows: pc.coalesce(equal.of_rows(rows), False), equal.may_be_true, is_look_up=equal.is_look_up)
 
 
 def _comparison(left: _Reference | Literal, operator: str, right: _Reference | Literal) -> _Test:
     if isinstance(right, _Reference):
         if isinstance(left, _Reference):
             raise ValueError("a comparison of two columns")
-        return _comparison(right, _MIRRORED[operator], left)
+        return _comparison(right, MIRRORED[operator], left)
     if left is None or right is None:
-        return lambda rows: UNKNOWN
+        return _NEVER_KNOWN
     if isinstance(left, _Reference):
         comparand = Comparand(right, left.kind)
-        return lambda rows: comparand.compare(left.values(rows), operator)
+        return _Test(
+            lambda rows: comparand.compare(left.values(rows), operator),
+            left.by_bounds(functools.partial(comparand.may_compare, operator=operator)),
+            left.by_bounds(functools.partial(comparand.may_compare, operator=_OPPOSITE[operator])),
+            operator == "=",
+        )
     if not isinstance(left, Decimal | bool) or not isinstance(right, Decimal | bool):
         raise ValueError(f"{left!s} without a column")
     holds = pa.scalar(("<" if left < right else ">" if left > right else "=") in operator)
-    return lambda rows: holds
+    return _Test(lambda rows: holds)

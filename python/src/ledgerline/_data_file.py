@@ -1,131 +1,202 @@
-"""Reads one data file as rows of its table."""
+"""Reads row groups of a data file as rows of its table."""
 
+import functools
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._checksums import REMEDY, require_sound
+from ._checked_file import open_checked
+from ._checksums import REMEDY
 from ._conform import from_stored
-from ._crc32c import crc32c
-from ._folder import open_folder, store_errors
-from ._identity import require_identity
-from ._schema import Column, arrow_schema
-from ._spares import folders_of
+from ._footer import Layout, byte_range
+from ._schema import Column, arrow_schema, find
 from ._statistics import leaves_of
 from ._values import micros_of, value_of
 from ._vectors import deleted_mask
-from .errors import BadRequestError, CorruptError, LedgerlineError, SchemaError
+from .errors import BadRequestError, CorruptError, SchemaError
 from .records import DataFile
 
 _REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/input-files.md says."
 
 
+class Projection:
+    """Some of a table's columns, with what is the same for all of its files worked out once."""
+
+    def __init__(self, columns: Sequence[Column], partition_by: Sequence[str]) -> None:
+        partitions = {each.lower() for each in partition_by}
+        self.columns = columns
+        self.schema = arrow_schema(columns)
+        self.held = [column for column in columns if column.name.lower() not in partitions]
+        self.stored_names = [column.physical_name.lower() for column in self.held]
+        self.of_partitions = [(at, field) for at, field in enumerate(self.schema) if field.name.lower() in partitions]
+        self.renamed = [column for column in self.held if column.unstored_names]
+        self._held_schema = arrow_schema(self.held)
+        self._is_flat = not any(column.children for column in self.held)
+
+    def from_stored(self, stored: pa.Table) -> pa.Table:
+        """The held columns. Most files need no more than a look at their schema."""
+        if self._is_flat and stored.schema.equals(self._held_schema) and self._keeps_names:
+            return stored
+        return from_stored(stored, self.held)
+
+    @functools.cached_property
+    def _keeps_names(self) -> bool:
+        return all(column.name == column.physical_name for column in self.held)
+
+
+class OpenDataFile:
+    """A file whose footer has been read. Threads may share it."""
+
+    _last_layout: Layout | None = None
+
+    def __init__(self, entry: DataFile, location: str) -> None:
+        self.entry = entry
+        self._file = open_checked(entry, location)
+        with self._errors():
+            self.footer = self._file.footer()
+            layout = OpenDataFile._last_layout
+            if layout is None or not layout.schema.equals(self.footer.schema):
+                layout = OpenDataFile._last_layout = Layout(self.footer)
+        self._layout = layout
+        self.group_rows = [self.footer.row_group(group).num_rows for group in range(self.footer.num_row_groups)]
+
+    @property
+    def held_bytes(self) -> int:
+        """What it keeps in memory for its row groups' sake."""
+        return self._file.held_bytes if self._file.is_whole else 0
+
+    def bounds(self, projection: Projection, path: Sequence[str]) -> tuple[pa.Array, pa.Array] | None:
+        steps = [column for column in projection.held if column.name == path[0]]
+        if not steps:
+            return None
+        for name in path[1:]:
+            steps.append(find(steps[-1].children, name))
+        with self._errors():
+            return self._layout.bounds(self.footer, [step.physical_name for step in steps], steps[-1].arrow_type())
+
+    def decoded_bytes(self, group: int, projection: Projection) -> int:
+        """A guess, from below: values that are encoded by a dictionary can be much larger."""
+        described = self.footer.row_group(group)
+        share = len(projection.held) / max(1, len(self._layout.leaves))
+        return int(described.total_byte_size * share + 8 * described.num_rows * len(projection.columns))
+
+    def fetch(self, groups: Sequence[int], *projections: Projection) -> object:
+        """The bytes from which `rows` reads those columns."""
+        leaves = (leaf for projection in projections for leaf in self._leaves(projection))
+        chunks = (self.footer.row_group(group).column(leaf) for leaf in leaves for group in groups)
+        with self._errors():
+            return self._file.source(map(byte_range, chunks))
+
+    def rows(self, source: object, groups: Sequence[int], projection: Projection) -> pa.Table:
+        """Deleted ones included. The projection must have a column."""
+        count = sum(self.group_rows[group] for group in groups)
+        rows = None
+        if projection.held:
+            with self._errors():
+                self._require_stored_names(projection)
+                rows = projection.from_stored(self._decode(source, groups, self._leaves(projection), count))
+        for at, field in projection.of_partitions:
+            values = pa.repeat(self._partition_value(field), count)
+            rows = pa.table([values], pa.schema([field])) if rows is None else rows.add_column(at, field, values)
+        return rows
+
+    def live(self, groups: Sequence[int]) -> pa.Array:
+        """For each row of those groups, whether the entry's deletion vector leaves it."""
+        if not self.entry.deletion_vector:
+            return pa.repeat(True, sum(self.group_rows[group] for group in groups))
+        parts = [self._deleted.slice(sum(self.group_rows[:group]), self.group_rows[group]) for group in groups]
+        return pc.invert(pa.concat_arrays(parts))
+
+    @functools.cached_property
+    def _deleted(self) -> pa.Array:
+        return deleted_mask(self.entry.deletion_vector, sum(self.group_rows))
+
+    def _leaves(self, projection: Projection) -> list[int]:
+        return [leaf for name in projection.stored_names for leaf in self._layout.leaves.get(name, ())]
+
+    def _partition_value(self, field: pa.Field) -> pa.Scalar:
+        values = {key.lower(): text for key, text in self.entry.partition_values.items()}
+        try:
+            return _partition_value(values[field.name.lower()], field.type)
+        except ValueError as misfit:
+            name = self._file.name
+            raise BadRequestError(f"The partition value '{field.name}' of {name}: {misfit}. {_REWRITE}") from None
+
+    def _require_stored_names(self, projection: Projection) -> None:
+        """The values of a writer that went by a renamed column's new name would be read as null."""
+        names = self._layout.leaves.keys()
+        for column in projection.renamed:
+            if (shown := column.unstored_names & names) and column.physical_name.lower() not in names:
+                raise SchemaError(f"It has '{min(shown)}', which the table's files hold as '{column.physical_name}'.")
+
+    def _decode(self, source: object, groups: Sequence[int], leaves: list[int], count: int) -> pa.Table:
+        def rows_in(int96_unit: str) -> pa.Table:
+            reader = pq.ParquetReader()
+            reader.open(
+                source,
+                metadata=self.footer,
+                pre_buffer=False,
+                coerce_int96_timestamp_unit=int96_unit,
+                page_checksum_verification=not self._file.has_checksums,
+            )
+            # In one reading, pyarrow cannot join the dictionaries of nested columns.
+            tables = [reader.read_row_group(group, leaves, use_threads=False) for group in groups]
+            return tables[0] if len(tables) == 1 else pa.concat_tables(tables)
+
+        if not leaves:
+            return pa.table([pa.nulls(count)], [""])
+        rows = rows_in("us")
+        if rows.num_rows != count:
+            raise OSError(f"it holds {rows.num_rows} rows where its footer says {count}")
+        if self._layout.has_int96:
+            # Microseconds drop digits, and nanoseconds wrap around outside 1677 to 2262, as the multiplication does.
+            for (name, micros), (_, nanos) in zip(_times(rows), _times(rows_in("ns")), strict=True):
+                if micros.type != nanos.type and pc.multiply(micros.cast(pa.int64()), 1000) != nanos.cast(pa.int64()):
+                    raise SchemaError(f"'{name}' has a timestamp that is finer than a microsecond.")
+        if self._layout.has_legacy_calendar(self.footer):
+            _require_modern_times(rows)
+        return rows
+
+    @contextmanager
+    def _errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (SchemaError, pa.ArrowNotImplementedError) as misfit:
+            raise BadRequestError(f"{self._file.name} cannot be read. {misfit} {_REWRITE}") from misfit
+        except (OSError, pa.ArrowInvalid) as damage:
+            raise CorruptError(f"{self._file.name} cannot be read: {damage}. {REMEDY}") from damage
+
+
 def read(
-    file: DataFile,
+    entry: DataFile,
     location: str,
     columns: Sequence[Column],
     partition_by: Sequence[str],
     not_in: DataFile | None = None,
 ) -> pa.Table:
-    """Leaves out the rows that `not_in`, another entry of the same file, has too."""
-    name = f"{file.root or location}/{file.path}"
-    content = _fetch(file, location, name)
-    partitions = {each.lower() for each in partition_by}
-    held = [column for column in columns if column.name.lower() not in partitions]
-    try:
-        _require_stored_names(content, held)
-        stored = _decode(content, {column.physical_name.lower() for column in held})
-        arrays = dict(zip((column.name for column in held), from_stored(stored, held).columns, strict=True))
-    except (SchemaError, pa.ArrowNotImplementedError) as misfit:
-        raise BadRequestError(f"{name} cannot be read. {misfit} {_REWRITE}") from misfit
-    except (OSError, pa.ArrowInvalid) as damage:
-        raise CorruptError(f"{name} cannot be read: {damage}. {REMEDY}") from damage
-    values = {key.lower(): text for key, text in file.partition_values.items()}
-    for column in columns:
-        if column.name not in arrays:
-            try:
-                value = value_of(values[column.name.lower()], column.arrow_type())
-            except ValueError as misfit:
-                raise BadRequestError(f"The partition value '{column.name}' of {name}: {misfit}. {_REWRITE}") from None
-            arrays[column.name] = pa.repeat(value, stored.num_rows)
-    rows = pa.Table.from_arrays([arrays[column.name] for column in columns], schema=arrow_schema(columns))
+    """All of a file. Leaves out the rows that `not_in`, another entry of the same file, has too."""
+    file, projection = OpenDataFile(entry, location), Projection(columns, partition_by)
+    groups = range(len(file.group_rows))
+    if not groups:
+        return projection.schema.empty_table()
+    rows = file.rows(file.fetch(groups, projection), groups, projection)
     if not_in:
-        own, other = (deleted_mask(entry.deletion_vector, rows.num_rows) for entry in (file, not_in))
-        return rows.filter(pc.and_not(other, own))
-    return rows.filter(pc.invert(deleted_mask(file.deletion_vector, rows.num_rows))) if file.deletion_vector else rows
+        return rows.filter(pc.and_(file.live(groups), deleted_mask(not_in.deletion_vector, rows.num_rows)))
+    return rows.filter(file.live(groups)) if entry.deletion_vector else rows
 
 
-def _content_of(file: DataFile, location: str) -> pa.Buffer:
-    planned, *spares = folders_of(file.root, location)
-    try:
-        return open_folder(planned).read(file.path)
-    except (OSError, LedgerlineError):
-        for folder in spares:
-            with suppress(OSError, LedgerlineError):
-                return open_folder(folder).read(file.path)
-        raise
+_partition_value = functools.lru_cache(1024)(value_of)
 
 
-def _fetch(file: DataFile, location: str, name: str) -> pa.Buffer:
-    with store_errors(name):
-        try:
-            content = _content_of(file, location)
-        except FileNotFoundError:
-            raise CorruptError(f"{name} is missing. If this version is old, vacuum may have it. {REMEDY}") from None
-    if content.size != file.size:
-        raise CorruptError(f"{name} has {content.size} bytes, and was committed with {file.size}. {REMEDY}")
-    if file.crc32c is not None and (found := crc32c(memoryview(content).cast("B"))) != file.crc32c:
-        raise CorruptError(
-            f"{name} is damaged: its crc32c is {found}, but it was committed with {file.crc32c}. {REMEDY}"
-        )
-    require_sound(memoryview(content).cast("B"), name)
-    require_identity(memoryview(content).cast("B"), name, file.modification_time)
-    return content
-
-
-def _require_stored_names(content: pa.Buffer, columns: Sequence[Column]) -> None:
-    """The values of a writer that went by a renamed column's new name would be read as null."""
-    if renamed := [column for column in columns if column.unstored_names]:
-        names = {name.lower() for name in pq.read_schema(pa.BufferReader(content)).names}
-        for column in renamed:
-            if (shown := column.unstored_names & names) and column.physical_name.lower() not in names:
-                raise SchemaError(f"It has '{min(shown)}', which the table's files hold as '{column.physical_name}'.")
-
-
-def _decode(content: pa.Buffer, wanted: set[str]) -> pa.Table:
-    def rows_in(int96_unit: str) -> pa.Table:
-        reader = pq.ParquetFile(content, coerce_int96_timestamp_unit=int96_unit, page_checksum_verification=True)
-        names = [name for name in reader.schema_arrow.names if name.lower() in wanted]
-        if reader.num_row_groups < 2 or not names:
-            return reader.read(names)
-        # In one reading, pyarrow cannot join the dictionaries of nested columns.
-        return pa.concat_tables([reader.read_row_group(group, names) for group in range(reader.num_row_groups)])
-
-    rows = rows_in("us")
-    footer = pq.read_metadata(pa.BufferReader(content))
-    has_int96 = any(footer.schema.column(index).physical_type == "INT96" for index in range(footer.num_columns))
-    if has_int96:
-        # Microseconds drop digits, and nanoseconds wrap around outside 1677 to 2262, as the multiplication does.
-        for (name, micros), (_, nanos) in zip(_times(rows), _times(rows_in("ns")), strict=True):
-            if micros.type != nanos.type and pc.multiply(micros.cast(pa.int64()), 1000) != nanos.cast(pa.int64()):
-                raise SchemaError(f"'{name}' has a timestamp that is finer than a microsecond.")
-    if _has_legacy_calendar(footer.metadata or {}, has_int96):
-        for name, times in _times(rows):
-            first_modern = "1582-10-15" if pa.types.is_date(times.type) else "1900-01-01"
-            least = pc.min(times).cast(pa.timestamp("us"), safe=False)
-            if least.is_valid and least.value < micros_of(first_modern):
-                raise SchemaError(f"'{name}' has a value before {first_modern} in Spark's legacy calendar.")
-    return rows
-
-
-def _has_legacy_calendar(metadata: dict[bytes, bytes], has_int96: bool) -> bool:
-    release = metadata.get(b"org.apache.spark.version", b"")
-    if release.startswith((b"1.", b"2.")) or b"org.apache.spark.legacyDateTime" in metadata:
-        return True
-    return has_int96 and (release.startswith(b"3.0.") or b"org.apache.spark.legacyINT96" in metadata)
+def _require_modern_times(rows: pa.Table) -> None:
+    for name, times in _times(rows):
+        first_modern = "1582-10-15" if pa.types.is_date(times.type) else "1900-01-01"
+        least = pc.min(times).cast(pa.timestamp("us"), safe=False)
+        if least.is_valid and least.value < micros_of(first_modern):
+            raise SchemaError(f"'{name}' has a value before {first_modern} in Spark's legacy calendar.")
 
 
 def _times(rows: pa.Table) -> Iterator[tuple[str, pa.ChunkedArray]]:

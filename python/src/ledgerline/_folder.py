@@ -3,7 +3,8 @@
 import functools
 import os
 import secrets
-from collections.abc import Iterator
+import threading
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
@@ -11,18 +12,33 @@ from typing import Protocol
 import pyarrow as pa
 from pyarrow import fs
 
+from ._requests import side_by_side
 from .errors import BadRequestError, BusyError, ForbiddenError, LedgerlineError, NotFoundError
 
 _ATTEMPTS = 3
 _MARK_BYTES = 16
+_S3_CLIENTS = 4
+"""Each has 25 connections."""
 _IN_PARTS_FROM_BYTES = 5 << 20
 """S3's least size of a part. pyarrow sends anything smaller in one request, whose status is its outcome."""
+
+_clients: dict[tuple[object, ...], fs.S3FileSystem] = {}
+_making_client: dict[int, threading.Lock] = {}
+
+
+class OpenFile(Protocol):
+    """Threads may share it."""
+
+    size: int
+
+    def read(self, ranges: Sequence[range]) -> list[memoryview]:
+        """Exactly those bytes."""
 
 
 class Folder(Protocol):
     """Raises OSError. `store_errors` gives that a code."""
 
-    def read(self, path: str) -> pa.Buffer: ...
+    def open(self, path: str) -> OpenFile: ...
 
     def create(self, path: str, content: bytes) -> None:
         """The file is whole and durable on return, and never visible in part."""
@@ -32,8 +48,19 @@ class Folder(Protocol):
     def delete(self, path: str) -> None: ...
 
 
+def is_remote(location: str) -> bool:
+    return location.startswith("s3://")
+
+
+def s3_settings() -> tuple[str | None, str | None, int]:
+    """What a connection depends on. A forked process must not share any."""
+    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
+    region = os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION")
+    return endpoint, region or ("us-east-1" if endpoint else None), os.getpid()
+
+
 def open_folder(location: str) -> Folder:
-    if location.startswith("s3://"):
+    if is_remote(location):
         return _S3Folder(location.removeprefix("s3://").rstrip("/"))
     if not os.path.isdir(location):
         raise NotFoundError(
@@ -52,12 +79,24 @@ def store_errors(location: str) -> Iterator[None]:
         raise kind(f"The store failed at {location}: {failure}") from failure
 
 
+class _LocalFile:
+    def __init__(self, path: str) -> None:
+        self._file = pa.OSFile(path)
+        self.size: int = self._file.size()
+
+    def read(self, ranges: Sequence[range]) -> list[memoryview]:
+        found = [memoryview(self._file.read_at(len(each), each.start)) for each in ranges]
+        if list(map(len, found)) != list(map(len, ranges)):
+            raise OSError("The file was cut short while it was read.")
+        return found
+
+
 class _Directory:
     def __init__(self, root: Path) -> None:
         self._root = root
 
-    def read(self, path: str) -> pa.Buffer:
-        return pa.py_buffer((self._root / path).read_bytes())
+    def open(self, path: str) -> OpenFile:
+        return _LocalFile(os.path.join(self._root, path))
 
     def create(self, path: str, content: bytes) -> None:
         # From the table's folder down, which is never made anew here.
@@ -88,26 +127,39 @@ class _Directory:
         (self._root / path).unlink()
 
 
+class _S3File:
+    def __init__(self, client: fs.S3FileSystem, name: str) -> None:
+        def opened() -> pa.NativeFile | None:
+            file = client.open_input_file(name)
+            return file if file.size() or file.metadata().get("ETag") else None
+
+        [self._file] = side_by_side([(opened, 0)], name)
+        self._name = name
+        self.size: int = self._file.size()
+
+    def read(self, ranges: Sequence[range]) -> list[memoryview]:
+        return side_by_side([(functools.partial(self._get, each), len(each)) for each in ranges], self._name)
+
+    def _get(self, wanted: range) -> memoryview | None:
+        content = memoryview(pa.allocate_buffer(len(wanted))).cast("B")
+        # A reply without a body counts as all the bytes that were asked for, but overwrites none.
+        mark = secrets.token_bytes(min(len(wanted), _MARK_BYTES))
+        end = content[len(wanted) - len(mark) :]
+        end[:] = mark
+        count = self._file.get_stream(wanted.start, len(wanted)).readinto(content)
+        return content if count == len(wanted) and (end != mark or not mark) else None
+
+
 class _S3Folder:
     """pyarrow takes a reply that breaks off after its status line for a whole one, with no headers and no body."""
 
     def __init__(self, prefix: str) -> None:
-        endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
-        region = os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION")
-        self._s3 = _s3_client(endpoint, region or ("us-east-1" if endpoint else None), os.getpid())
+        self._settings = s3_settings()
+        self._s3 = _s3_client(*self._settings, 0)
         self._prefix = prefix
 
-    def read(self, path: str) -> pa.Buffer:
-        for _ in range(_ATTEMPTS):
-            with self._s3.open_input_file(f"{self._prefix}/{path}") as file:
-                content = pa.allocate_buffer(file.size())
-                # A reply without a body counts as all the bytes that were asked for, but overwrites none.
-                mark = secrets.token_bytes(min(content.size, _MARK_BYTES))
-                end = memoryview(content).cast("B")[content.size - len(mark) :]
-                end[:] = mark
-                if file.readinto(content) == content.size and (end != mark if mark else file.metadata().get("ETag")):
-                    return content
-        raise OSError(f"S3's replies for {path} were cut off.")
+    def open(self, path: str) -> OpenFile:
+        return _S3File(_s3_client(*self._settings, hash(path) % _S3_CLIENTS), f"{self._prefix}/{path}")
 
     def create(self, path: str, content: bytes) -> None:
         for variable in ("LEDGERLINE_S3_SSE", "LEDGERLINE_S3_SSE_KMS_KEY_ID"):
@@ -132,7 +184,11 @@ class _S3Folder:
         self._s3.delete_file(f"{self._prefix}/{path}")
 
 
-@functools.cache
-def _s3_client(endpoint: str | None, region: str | None, process_id: int) -> fs.S3FileSystem:
-    """One for each process, since a forked one must not share connections."""
-    return fs.S3FileSystem(endpoint_override=endpoint, region=region, allow_delayed_open=True)
+def _s3_client(endpoint: str | None, region: str | None, process_id: int, number: int) -> fs.S3FileSystem:
+    key = endpoint, region, process_id, number
+    if key not in _clients:
+        # Many threads come at once, and each client looks for credentials.
+        with _making_client.setdefault(process_id, threading.Lock()):
+            if key not in _clients:
+                _clients[key] = fs.S3FileSystem(endpoint_override=endpoint, region=region, allow_delayed_open=True)
+    return _clients[key]

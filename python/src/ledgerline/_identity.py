@@ -4,9 +4,8 @@ import re
 import struct
 import uuid
 
-from ._checksums import REMEDY, sum_of_tail
+from ._checksums import Bytes, damaged, sum_of_tail
 from ._crc32c import crc32c
-from .errors import CorruptError
 
 _NAME = re.compile(r"part-([0-9a-f]{8}-[0-9a-f]{4}-8[0-9a-f]{3}-[0-9a-f]{4}-[0-9a-f]{12})\.parquet\Z")
 
@@ -16,12 +15,12 @@ def identity(file: memoryview, modification_time: int) -> uuid.UUID:
     return uuid.UUID(bytes=struct.pack(">QII", random, _seal(random, len(file), modification_time), sum_of_tail(file)))
 
 
-def require_identity(file: memoryview, name: str, modification_time: int) -> None:
+def require_identity(file: Bytes, name: str, modification_time: int) -> None:
     """Takes a file of the committed size."""
     if named := _NAME.search(name):
         random, seal, tail_sum = struct.unpack(">QII", uuid.UUID(named[1]).bytes)
         if seal == _seal(random, len(file), modification_time) and tail_sum != sum_of_tail(file):
-            raise CorruptError(f"{name} is damaged: it is not the file that was committed. {REMEDY}")
+            raise damaged(name, "it is not the file that was committed")
 
 
 def _seal(random: int, size: int, modification_time: int) -> int:

@@ -2,6 +2,8 @@
 
 import json
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import replace
 from datetime import UTC, datetime
 from typing import Any
 
@@ -17,6 +19,8 @@ _KNOWS_CHECKSUMS = {"Ledgerline-Features": "checksums"}
 _KNOWS_VECTORS = {"Ledgerline-Features": "deletion-vectors,checksums"}
 _END_OF_ARROW = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 _VERSIONS_PER_REPLY = 100
+_FIRST_PART_BYTES = 1 << 20
+_FILES_PER_SPLIT = 100_000
 
 
 def described_at(
@@ -41,10 +45,50 @@ def plan(
     *,
     knows_vectors: bool,
 ) -> list[DataFile]:
-    fields = {"version": version, "where": where, "statsColumns": stats_columns and list(stats_columns)}
-    body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
+    return _planned(routes, _plan_request(knows_vectors, where=where, version=version, statsColumns=stats_columns))
+
+
+class Plan:
+    """The files of a scan, of any number. It keeps the first part, and fetches the others one split at a time."""
+
+    def __init__(self, routes: TableRoutes, where: str | None, version: int) -> None:
+        self._routes = routes
+        self._selection = {"where": where, "version": version}
+        self._first_part: bytes | None = None
+
+    def start(self) -> bytes:
+        if self._first_part is None:
+            request = replace(
+                _plan_request(True, **self._selection),
+                most_bytes=_FIRST_PART_BYTES,
+                is_whole=lambda body: len(body) == _FIRST_PART_BYTES or _is_whole_plan(body),
+            )
+            self._first_part = self._routes.send(request).body
+        return self._first_part
+
+    def __iter__(self) -> Iterator[DataFile]:
+        body = self.start()
+        if len(body) < _FIRST_PART_BYTES:
+            yield from _files_of(body)
+            return
+        first: list[DataFile] = []
+        with suppress(OSError, pa.ArrowInvalid):  # It ends inside a batch.
+            first.extend(_files_of(body))
+        yield from first
+        seen = {file.path for file in first}
+        splits = Request("POST", "/splits", _json(**self._selection, filesPerSplit=_FILES_PER_SPLIT), is_whole=is_json)
+        for split in self._routes.send(splits).json()["splits"]:
+            body = self._routes.send(_plan_request(True, **self._selection, **split)).body
+            yield from (file for file in _files_of(body) if file.path not in seen)
+
+
+def _plan_request(knows_vectors: bool, **fields: object) -> Request:
     headers = _ARROW | (_KNOWS_VECTORS if knows_vectors else _KNOWS_CHECKSUMS)
-    return _planned(routes, Request("POST", "/files", body, headers, is_whole=_is_whole_plan))
+    return Request("POST", "/files", _json(**fields), headers, is_whole=_is_whole_plan)
+
+
+def _json(**fields: object) -> bytes:
+    return json.dumps({name: value for name, value in fields.items() if value is not None}, default=list).encode()
 
 
 def ended(routes: TableRoutes, version: int) -> list[DataFile]:
@@ -58,7 +102,11 @@ def _is_whole_plan(body: bytes) -> bool:
 
 
 def _planned(routes: TableRoutes, request: Request) -> list[DataFile]:
-    return [file for batch in pa.ipc.open_stream(routes.send(request).body) for file in _files_in(batch)]
+    return list(_files_of(routes.send(request).body))
+
+
+def _files_of(plan: bytes) -> Iterator[DataFile]:
+    return (file for batch in pa.ipc.open_stream(plan) for file in _files_in(batch))
 
 
 def _files_in(batch: pa.RecordBatch) -> Iterator[DataFile]:

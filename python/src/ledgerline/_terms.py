@@ -1,5 +1,6 @@
 """Tests a column's values against literals, by the rules of docs/conditions.md. A null result is SQL's unknown."""
 
+import functools
 import math
 import re
 from collections.abc import Sequence
@@ -35,6 +36,14 @@ class Comparand:
             result = pc.or_(self._below(values), self._equal(values))
         return pc.invert(result) if operator in ("<>", ">=", ">") else result
 
+    def may_compare(self, least: pa.Array, greatest: pa.Array, operator: str) -> pa.Array:
+        """Whether a value between the bounds can pass. Null if that is unknown."""
+        if operator == "=":
+            return pc.and_kleene(self.compare(least, "<="), self.compare(greatest, ">="))
+        if operator == "<>":
+            return pc.or_kleene(self.compare(least, "<>"), self.compare(greatest, "<>"))
+        return self.compare(least if "<" in operator else greatest, operator)
+
     def _equal(self, values: pa.ChunkedArray) -> pa.ChunkedArray:
         return pc.is_nan(values) if self.is_nan else pc.and_(pc.equal(values, self.value), self.side == 0)
 
@@ -63,6 +72,15 @@ class ValueList:
         else:
             found = pc.is_in(values, self._values)
         return pc.if_else(pc.is_valid(values), pc.or_kleene(found, self._otherwise), UNKNOWN)
+
+    def may_hold(self, least: pa.Array, greatest: pa.Array) -> pa.Array:
+        """Whether one of them lies between the bounds. Null if that is unknown."""
+        if len(self._values) < len(least):
+            each = (pc.and_kleene(pc.less_equal(least, v), pc.greater_equal(greatest, v)) for v in self._values)
+            return functools.reduce(pc.or_kleene, each, pa.repeat(False, len(least)))
+        pairs = zip(least, greatest, strict=True)
+        within = (pc.and_kleene(pc.greater_equal(self._values, a), pc.less_equal(self._values, b)) for a, b in pairs)
+        return pa.array([pc.any(each, skip_nulls=False, min_count=0).as_py() for each in within], pa.bool_())
 
 
 def like_regex(pattern: str, escape: str) -> str:

@@ -32,6 +32,8 @@ class Request:
     wait_seconds: float = 0
     is_whole: Callable[[bytes], bool] = lambda body: True
     before_attempt: Callable[[], None] = lambda: None
+    most_bytes: int | None = None
+    """No more than this of a successful reply is read."""
 
 
 @dataclass(frozen=True)
@@ -149,7 +151,11 @@ class Transport:
             connection.sock.settimeout(timeout_seconds)
             connection.request(request.method, url.path + request.target, request.body, headers)
             response = connection.getresponse()
-            reply = Reply(response.status, response.headers, response.read())
+            with response:
+                body = response.read(request.most_bytes if response.status < 300 else None)
+            if response.length and len(body) != request.most_bytes:
+                raise http.client.IncompleteRead(body)
+            reply = Reply(response.status, response.headers, body)
         except ssl.SSLCertVerificationError as refused:
             raise errors.UnauthorizedError(
                 f"The certificate of {url.netloc} was refused: {refused.verify_message}. Set LEDGERLINE_CA_CERT."

@@ -1,72 +1,97 @@
 """The rows of one version that match a condition."""
 
-import tempfile
-from collections import deque
+import functools
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from . import _data_file, _log
 from ._condition import Condition
+from ._log import Plan
+from ._reader import Reader
 from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of, find
-from .errors import BadRequestError
+from .errors import BadRequestError, TooLargeError
 from .records import DataFile
 
 if TYPE_CHECKING:
+    import polars as pl
     import pyarrow.dataset as ds
 
-_FILES_AHEAD = 8
+_FEW_FILES = 1000
+"""A larger table that is scanned without a condition is planned only when it is read: a filter may yet follow."""
 
 
 class Scan:
-    """Comes from `Table.scan`, planned already. Every way to read it gives the same rows, in no promised order."""
+    """Comes from `Table.scan`. Every way to read it gives the same rows, in no promised order. It can be pickled."""
 
     def __init__(
-        self, routes: TableRoutes, where: str | None, table: dict[str, Any], columns: Sequence[str] | None
+        self,
+        routes: TableRoutes,
+        where: str | None,
+        table: dict[str, Any],
+        columns: Sequence[str] | None,
+        plan: Plan | None = None,
     ) -> None:
         known = columns_of(table)
         shown = known if columns is None else [find(known, name) for name in columns]
         if not shown or len({column.name for column in shown}) < len(shown):
             raise BadRequestError("'columns' must name at least one column, and none twice.")
+        if where is not None and not isinstance(where, str):
+            raise BadRequestError(
+                f"'where' must be SQL, such as \"id = 7\", and not {type(where).__name__}. Give an expression to"
+                " to_dataset().to_table(filter=) or to_polars().filter(), which prune as well."
+            )
         self.version: int = table["version"]
         self.schema: pa.Schema = arrow_schema(shown)
+        self._routes, self._table = routes, table
+        self._where = where if where and where.strip() else None
+        self._plan = plan or Plan(routes, self._where, self.version)
         # The coordinator judges the condition first, so that only a valid one is parsed here.
-        self.files: list[DataFile] = _log.plan(routes, where, self.version, knows_vectors=True)
-        self._condition = Condition(where, known) if where and where.strip() else None
-        needed = {*self.schema.names, *(self._condition.column_names if self._condition else ())}
-        self._columns = [column for column in known if column.name in needed]
-        self._location: str = table["location"]
-        self._partition_by: list[str] = table["partitionBy"]
+        if self._where or table["liveFiles"] <= _FEW_FILES:
+            self._plan.start()
+        self._reader = Reader(table, known, shown, Condition(self._where, known) if self._where else None)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return Scan, (self._routes, self._where, self._table, self.schema.names, self._plan)
+
+    @functools.cached_property
+    def files(self) -> list[DataFile]:
+        """Those that may hold matching rows. Reading the scan never needs the whole list."""
+        return list(self._plan)
 
     def to_table(self) -> pa.Table:
-        return pa.Table.from_batches(self.to_batches(), self.schema)
-
-    def to_dataset(self) -> "ds.Dataset":
-        """For DuckDB, Polars and pandas. The rows are read now, into a temporary file that goes with the dataset."""
-        import pyarrow.dataset as ds  # It is slow to load.
-
-        # A lazy dataset would have Arrow's threads call Python, which hangs the process at its exit after a LIMIT.
-        with tempfile.NamedTemporaryFile(prefix="ledgerline-") as spool:
-            with pa.ipc.new_file(spool.name, self.schema) as writer:
-                for batch in self.to_batches():
-                    writer.write_batch(batch)
-            return ds.dataset(pa.ipc.open_file(pa.memory_map(spool.name)).read_all())
+        return pa.concat_tables([self.schema.empty_table(), *self._tables(wants_all=True)])
 
     def to_batches(self) -> Iterator[pa.RecordBatch]:
-        """Holds only a few files in memory at a time."""
-        with ThreadPoolExecutor(_FILES_AHEAD) as threads:
-            reads: deque[Future[pa.Table]] = deque()
-            for file in self.files:
-                reads.append(threads.submit(self._read, file))
-                if len(reads) == _FILES_AHEAD:
-                    yield from reads.popleft().result().to_batches()
-            while reads:
-                yield from reads.popleft().result().to_batches()
+        """Holds only a few row groups in memory at a time."""
+        return (batch for rows in self._tables(wants_all=False) for batch in rows.to_batches())
 
-    def _read(self, file: DataFile) -> pa.Table:
-        rows = _data_file.read(file, self._location, self._columns, self._partition_by)
-        shown = rows.select(self.schema.names)
-        return shown.filter(self._condition.matches(rows)) if self._condition else shown
+    def to_polars(self) -> "pl.LazyFrame":
+        """A query's filters and columns prune what is read."""
+        from ._polars import lazy_frame  # The package does not depend on Polars.
+
+        return lazy_frame(self)
+
+    def to_dataset(self) -> "ds.Dataset":
+        """For DuckDB and pyarrow. A query's filters and columns prune what is read."""
+        from ._dataset import ScanDataset  # It is slow to load.
+
+        return ScanDataset(self)
+
+    def _tables(self, *, wants_all: bool) -> Iterator[pa.Table]:
+        return self._reader.read(self._plan, wants_all=wants_all)
+
+    def _narrowed(self, where: str | None, columns: Sequence[str]) -> "Scan":
+        """With at least these columns, and perhaps only the rows that also meet `where`."""
+        names = list(dict.fromkeys(columns)) or [self._cheapest_column()]
+        if where:
+            try:
+                return Scan(self._routes, f"({self._where}) AND {where}" if self._where else where, self._table, names)
+            except (BadRequestError, TooLargeError):
+                pass  # It is past a limit on conditions. The caller tests each row anyway.
+        return Scan(self._routes, self._where, self._table, names, self._plan)
+
+    def _cheapest_column(self) -> str:
+        partitions = [name for name in self._table["partitionBy"] if name in self.schema.names]
+        return str([*partitions, *self.schema.names][0])

@@ -1,0 +1,185 @@
+"""Turns a plan's files into matching rows: it opens files ahead, picks their row groups, and reads those in threads."""
+
+import functools
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._checked_file import first_read_bytes
+from ._condition import Condition
+from ._data_file import OpenDataFile, Projection
+from ._folder import is_remote
+from ._schema import Column
+from .records import DataFile
+
+_OPEN_FILES = 64
+_OPEN_BYTES = 16 << 20
+_REMOTE_THREADS = 48
+_BATCH_BYTES = 8 << 20
+"""Of decoded rows, as are the next two."""
+_FIRST_BYTES_AHEAD = 16 << 20
+_MOST_BYTES_AHEAD = 192 << 20
+_BATCH_FILES = 64
+_FEW_GROUPS = 2
+"""For so few, a look-up fetches all columns at once, and saves a round trip."""
+
+
+class _Part(NamedTuple):
+    """Row groups of one file."""
+
+    file: OpenDataFile
+    groups: list[int]
+    likely_bytes: int
+    likely_matches: bool
+
+
+class Reader:
+    def __init__(
+        self, table: dict[str, Any], known: Sequence[Column], shown: Sequence[Column], condition: Condition | None
+    ) -> None:
+        tested = condition.column_names if condition else set()
+        self._location: str = table["location"]
+        self._condition = condition
+        self._names = [column.name for column in shown]
+        self._tested = Projection([column for column in known if column.name in tested], table["partitionBy"])
+        self._others = Projection([column for column in shown if column.name not in tested], table["partitionBy"])
+        self._is_remote = is_remote(self._location) or is_remote(table.get("root") or "")
+
+    def read(self, files: Iterable[DataFile], *, wants_all: bool) -> Iterator[pa.Table]:
+        """Unless the caller wants all rows, it reads further ahead only as more are taken."""
+        openers = ThreadPoolExecutor(_OPEN_FILES if self._is_remote else 1, "ledgerline-open")
+        readers = ThreadPoolExecutor(_REMOTE_THREADS if self._is_remote else pa.cpu_count(), "ledgerline-read")
+        try:
+            opened = _ahead(openers, self._parts_of, files, first_read_bytes, _OPEN_BYTES, _OPEN_BYTES)
+            batches = _batches((part for parts in opened for part in parts), _BATCH_FILES if wants_all else 1)
+            first_bytes = _MOST_BYTES_AHEAD if wants_all else _FIRST_BYTES_AHEAD
+            for rows in _ahead(readers, self._rows_of, batches, _bytes_of, first_bytes, _MOST_BYTES_AHEAD):
+                if rows is not None:
+                    yield rows
+        finally:
+            for threads in (openers, readers):
+                threads.shutdown(wait=False, cancel_futures=True)
+
+    def _parts_of(self, entry: DataFile) -> list[_Part]:
+        file = OpenDataFile(entry, self._location)
+        groups: Sequence[int] = range(len(file.group_rows))
+        if self._condition and (len(groups) > 1 or not file.held_bytes):
+            groups = self._condition.may_match(
+                functools.cache(lambda *path: file.bounds(self._tested, path)), len(groups)
+            )
+        likely_matches = len(groups) <= _FEW_GROUPS or not (self._condition and self._condition.is_look_up)
+        parts: list[_Part] = []
+        for group in groups:
+            size = file.decoded_bytes(group, self._tested) + file.decoded_bytes(group, self._others)
+            size += file.held_bytes // len(groups)
+            if parts and parts[-1].likely_bytes + size <= _BATCH_BYTES:
+                parts[-1] = _Part(file, [*parts[-1].groups, group], parts[-1].likely_bytes + size, likely_matches)
+            elif file.group_rows[group]:
+                parts.append(_Part(file, [group], size, likely_matches))
+        return parts
+
+    def _rows_of(self, parts: list[_Part]) -> pa.Table | None:
+        """The condition's columns come first. The others are decoded only in the row groups where a row matches."""
+        sources = [
+            part.file.fetch(part.groups, self._tested, *([self._others] if part.likely_matches else []))
+            for part in parts
+        ]
+        tested = self._joined(list(zip(parts, sources, strict=True)), self._tested)
+        kept = self._kept(parts, tested)
+        if kept is None:
+            matching = list(zip(parts, sources, strict=True))
+        elif not kept.true_count:
+            return None
+        else:
+            tested = None if tested is None else tested.filter(kept)
+            matching, kept = self._with_matches(parts, sources, kept)
+        others = self._joined(matching, self._others)
+        if others is not None and kept is not None:
+            others = others.filter(kept)
+        sides = [side for side in (tested, others) if side is not None]
+        columns = {name: values for side in sides for name, values in zip(side.column_names, side.columns, strict=True)}
+        return pa.Table.from_arrays([columns[name] for name in self._names], self._names)
+
+    def _kept(self, parts: list[_Part], tested: pa.Table | None) -> pa.Array | None:
+        """Whether each row is live and matches. None if all do."""
+        masks = []
+        if self._condition:
+            rows = sum(part.file.group_rows[group] for part in parts for group in part.groups)
+            matches = self._condition.matches(pa.table([pa.nulls(rows)], [""]) if tested is None else tested)
+            masks.append(matches.fill_null(False))
+        if any(part.file.entry.deletion_vector for part in parts):
+            masks.append(pa.concat_arrays([part.file.live(part.groups) for part in parts]))
+        kept = functools.reduce(pc.and_, masks) if masks else None
+        kept = kept.combine_chunks() if isinstance(kept, pa.ChunkedArray) else kept
+        return None if kept is None or not kept.false_count else kept
+
+    def _with_matches(
+        self, parts: list[_Part], sources: list[object], kept: pa.Array
+    ) -> tuple[list[tuple[_Part, object]], pa.Array]:
+        """The parts without the row groups in which no row is kept, and `kept` for what is left."""
+        matching, masks, start = [], [], 0
+        for part, source in zip(parts, sources, strict=True):
+            groups = []
+            for group in part.groups:
+                mask = kept.slice(start, part.file.group_rows[group])
+                start += len(mask)
+                if mask.true_count:
+                    groups.append(group)
+                    masks.append(mask)
+            if groups:
+                matching.append((part._replace(groups=groups), source))
+        return matching, pa.concat_arrays(masks)
+
+    def _joined(self, parts: list[tuple[_Part, object]], projection: Projection) -> pa.Table | None:
+        if not projection.columns:
+            return None
+        tables = []
+        for (file, groups, _, likely_matches), source in parts:
+            is_fetched = likely_matches or projection is self._tested
+            tables.append(file.rows(source if is_fetched else file.fetch(groups, projection), groups, projection))
+        return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
+
+
+def _bytes_of(parts: list[_Part]) -> int:
+    return sum(part.likely_bytes for part in parts)
+
+
+def _batches(parts: Iterable[_Part], most_files: int) -> Iterator[list[_Part]]:
+    """Files that are in memory already are read together, ever more of them. Any other part goes on at once."""
+    batch: list[_Part] = []
+    for part in parts:
+        if batch and not part.file.held_bytes:
+            yield batch
+            batch = []
+        batch.append(part)
+        if not part.file.held_bytes or len(batch) >= most_files or _bytes_of(batch) >= _BATCH_BYTES:
+            yield batch
+            batch, most_files = [], min(2 * most_files, _BATCH_FILES)
+    if batch:
+        yield batch
+
+
+def _ahead[T, R](
+    threads: Executor,
+    work: Callable[[T], R],
+    items: Iterable[T],
+    bytes_of: Callable[[T], int],
+    first_bytes: int,
+    most_bytes: int,
+) -> Iterator[R]:
+    """The results in order. The bytes that may be underway grow from the first to the most as results are taken."""
+    underway: deque[tuple[Future[R], int]] = deque()
+    held, allowed = 0, first_bytes
+    for item in items:
+        underway.append((threads.submit(work, item), bytes_of(item)))
+        held += underway[-1][1]
+        while underway and (held >= allowed or len(underway) >= 2 * _OPEN_FILES or underway[0][0].done()):
+            result, size = underway.popleft()
+            held, allowed = held - size, min(most_bytes, allowed + 2 * size)
+            yield result.result()
+    while underway:
+        yield underway.popleft()[0].result()
