@@ -38,7 +38,8 @@ public interface Peers {
     }
 
     /**
-     * Has the peer run {@link Ledger#receive}. Finishing waits for as long as it shows signs of life.
+     * Has the peer run {@link Ledger#receive}. Finishing waits for as long as it shows signs of life, and may be repeated on
+     * any threads, since a call can carry many commits.
      *
      * @throws PeerUnreachableException if it refuses the connection, falls silent or has lost the call
      * @throws PeerRefusalException if it does not accept this process's token, or does not understand the message

@@ -7,11 +7,17 @@ import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.store.StoreException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A sequencer's answer to a request that another coordinator passed on. */
+/**
+ * A sequencer's answer to a request that another coordinator passed on.
+ *
+ * @param takesBatches never said by release 0.4.0
+ * @param batch the replies to a batch's messages, in their order
+ */
 record Reply(
         Request.@Nullable Answer value,
         @Nullable Position position,
@@ -20,9 +26,11 @@ record Reply(
         boolean storeFailed,
         @Nullable ErrorCode error,
         String detail,
-        @Nullable Long currentVersion) {
+        @Nullable Long currentVersion,
+        boolean takesBatches,
+        @Nullable List<Reply> batch) {
     /** From a process that does not lead the term that it was asked in, on the asker's store. */
-    static final Reply DISOWNED = new Reply(null, null, true, true, false, ErrorCode.BUSY, "", null);
+    static final Reply DISOWNED = new Reply(null, null, true, true, false, ErrorCode.BUSY, "", null, false, null);
 
     /** Whatever refuses the work becomes part of the reply. */
     static Pending<Reply> of(Supplier<Pending<Reply>> work) {
@@ -30,7 +38,11 @@ record Reply(
     }
 
     static Reply answering(Request.Answer answer, @Nullable Position position) {
-        return new Reply(answer, position, false, false, false, null, "", null);
+        return new Reply(answer, position, false, false, false, null, "", null, true, null);
+    }
+
+    static Reply ofBatch(List<Reply> each) {
+        return new Reply(null, null, false, false, false, null, "", null, true, each);
     }
 
     private static Reply refusing(LedgerlineException e) {
@@ -45,7 +57,9 @@ record Reply(
                 e.code(),
                 // It may quote a user's text that has no UTF-8.
                 new String(e.detail().getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8),
-                currentVersion);
+                currentVersion,
+                false,
+                null);
     }
 
     /** Whether another coordinator might do better with the store. */

@@ -18,6 +18,7 @@ import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.core.upkeep.job.Grant;
 import dev.ledgerline.core.write.commit.CommitRequest;
+import dev.ledgerline.core.write.commit.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,11 @@ public sealed interface Request {
     /** Like {@link #answer}. A kind that comes in crowds leaves its wait for the log to the caller. */
     default Pending<Answer> begin(Leader leader) {
         return Pending.done(answer(leader));
+    }
+
+    /** Whether it is carried out so quickly that others can share its call. */
+    default boolean isQuick() {
+        return false;
     }
 
     /** The same request, whose age was found safe as of {@code slot}. */
@@ -118,6 +124,13 @@ public sealed interface Request {
     record Commit(CommitRequest commit, @Nullable Findings findings) implements Request {
         public Commit(CommitRequest commit) {
             this(commit, null);
+        }
+
+        @Override
+        public boolean isQuick() {
+            return commit.write() instanceof Write.Lines
+                    && commit.options().readVersion() == null
+                    && commit.change().runs().allMatch(RunRef::isInline);
         }
 
         @Override

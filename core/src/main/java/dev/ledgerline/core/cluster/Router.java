@@ -18,7 +18,9 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,7 @@ public final class Router {
     private final Peers peers;
     private final StoreProof proof;
     private final CurrentLeader currentLeader;
+    private final Batches batches;
     private final Recovery recovery;
     private final Failover failover;
 
@@ -50,6 +53,7 @@ public final class Router {
      * @param stated the position of the request's client
      * @param complainer the address of a sender that does not hear the receiver
      * @param motion for a receiver that is not that sequencer
+     * @param batch sealed requests of this kind, in the place of one
      */
     private record Forwarded(
             long term,
@@ -57,7 +61,8 @@ public final class Router {
             @Nullable Request request,
             @Nullable Position stated,
             @Nullable String complainer,
-            Heirs.@Nullable Motion motion) {}
+            Heirs.@Nullable Motion motion,
+            @Nullable List<byte[]> batch) {}
 
     public Router(
             TableLog table,
@@ -73,6 +78,7 @@ public final class Router {
         this.platform = table.storage().platform();
         this.peers = peers;
         this.proof = proof;
+        this.batches = new Batches(table, this::deliver, this::sealBatch);
         this.currentLeader = currentLeader;
         this.recovery = recovery;
         this.failover = new Failover(table, peers, members, probe, proof, new PeerLine());
@@ -118,17 +124,29 @@ public final class Router {
 
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated) {
         byte[] sealed = seal(sequencer, request, stated, null);
-        Pending<Reply> reply = Pending.begin(
-                        () -> peers.call(sequencer.address(), table.name(), sealed, failover.givingUp(sequencer)))
-                .map(message -> replyOf(sequencer.address(), message));
+        Pending<Reply> reply =
+                request != null && request.isQuick() ? batches.send(sequencer, sealed) : deliver(sequencer, sealed);
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
     }
 
+    /** The reply is decoded once, however many finish the call. */
+    private Pending<Reply> deliver(Entry.Fence sequencer, byte[] sealed) {
+        AtomicReference<@Nullable Reply> decoded = new AtomicReference<>();
+        return Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed, failover.givingUp(sequencer)))
+                .map(message -> Objects.requireNonNull(
+                        decoded.updateAndGet(known -> known == null ? replyOf(sequencer.address(), message) : known)));
+    }
+
+    private byte[] sealBatch(Entry.Fence sequencer, List<byte[]> batch) {
+        long term = sequencer.term();
+        return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, null, batch));
+    }
+
     private byte[] seal(
             Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated, @Nullable String complainer) {
-        return Envelope.MESSAGE.seal(
-                new Forwarded(sequencer.term(), proof.present(sequencer.term()), request, stated, complainer, null));
+        return Envelope.MESSAGE.seal(new Forwarded(
+                sequencer.term(), proof.present(sequencer.term()), request, stated, complainer, null, null));
     }
 
     private static Reply replyOf(String address, byte[] message) {
@@ -142,7 +160,11 @@ public final class Router {
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */
     public Pending<byte[]> receive(byte[] message) {
         Forwarded forwarded = open(message);
-        return Reply.of(() -> serve(forwarded)).map(Envelope.MESSAGE::seal);
+        List<byte[]> batch = forwarded.batch();
+        Pending<Reply> reply = batch == null
+                ? Reply.of(() -> serve(forwarded))
+                : batches.serve(batch, each -> Reply.of(() -> serve(open(each))));
+        return reply.map(Envelope.MESSAGE::seal);
     }
 
     /** What a process answers to whom the name stands for no table. */
@@ -286,7 +308,7 @@ public final class Router {
 
         private byte[] seal(Heirs.Motion motion) {
             long term = motion.sequencer().term();
-            return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, motion));
+            return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, motion, null));
         }
     }
 

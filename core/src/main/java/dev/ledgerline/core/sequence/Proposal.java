@@ -27,6 +27,11 @@ public interface Proposal {
         return true;
     }
 
+    /** Whether what {@link #decide} has entered in the log is a refusal. What its sender does about that may block. */
+    default boolean isRefusal() {
+        return false;
+    }
+
     /** Whether this goes before those that are waiting, because they in turn wait for it when it falls behind. */
     default boolean isUpkeep() {
         return false;

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ public final class Sequencer {
 
     private static final int WORTH_A_SLOT = 48;
 
+    /** Enough to fill the next few slots. */
+    private static final int MOST_PREPARED = 512;
+
+    private static final Duration ROOM_POLL = Duration.ofMillis(10);
+
     private final Log log;
     private final Head head;
     private final WriteCheck check;
@@ -45,6 +51,7 @@ public final class Sequencer {
     private final Platform platform;
     private final LayoutHold layout;
     private final RecentSlots recent = new RecentSlots();
+    private final AtomicInteger beginningSeveral = new AtomicInteger();
 
     // Guarded by this, which is never held across a call to the store or to a proposal.
     private final Deque<Ticket> queue = new ArrayDeque<>();
@@ -100,14 +107,42 @@ public final class Sequencer {
 
     /** Like {@link #submit}, but leaves the wait to the caller. */
     public Pending<Proposal> begin(Proposal proposal) {
-        Ticket first = prepare(proposal, 1);
-        return new Pending<>(first.smooth, () -> {
-            Ticket ticket = first;
-            for (int attempt = 2; !await(ticket); attempt++) {
-                ticket = prepare(proposal, attempt);
+        return begin(proposal, 1);
+    }
+
+    private Pending<Proposal> begin(Proposal proposal, int attempt) {
+        proposal.prepare(head.peek());
+        Ticket ticket = enqueue(proposal, attempt < PREPARATIONS);
+        return Pending.after(
+                ticket.smooth, () -> await(ticket) ? Pending.done(proposal) : begin(proposal, attempt + 1));
+    }
+
+    /** Runs {@code work}, which begins several proposals. None of them then makes it wait by writing a slot. */
+    public void beginSeveral(Runnable work) {
+        beginningSeveral.incrementAndGet();
+        try {
+            work.run();
+        } finally {
+            beginningSeveral.decrementAndGet();
+        }
+    }
+
+    /** For a client's write before it is prepared, so that those come only as fast as the drafts take them. */
+    public void awaitRoom() {
+        for (long sinceNanos = platform.nanoTime(); isCrowded(); ) {
+            if (platform.nanoTime() - sinceNanos > LockWaits.PATIENCE.toNanos()) {
+                throw tooSlow();
             }
-            return proposal;
-        });
+            Trace.run(Phase.TURN, () -> platform.sleep(ROOM_POLL));
+        }
+    }
+
+    private synchronized boolean isCrowded() {
+        return queue.size() >= MOST_PREPARED;
+    }
+
+    private static LedgerlineException tooSlow() {
+        return LedgerlineException.busy("The store is too slow to take more writes. Nothing was written. Try again.");
     }
 
     /**
@@ -174,22 +209,21 @@ public final class Sequencer {
         return pipeline.hasBeenWritingFor(period) && head.leads(head.peek());
     }
 
-    private Ticket prepare(Proposal proposal, int attempt) {
-        proposal.prepare(head.peek());
-        return enqueue(proposal, attempt < PREPARATIONS);
-    }
-
     private Ticket enqueue(Proposal proposal, boolean mayBounce) {
-        Ticket ticket = new Ticket(proposal, mayBounce);
+        Ticket ticket = new Ticket(proposal, mayBounce, platform.nanoTime());
+        boolean isIdle;
         synchronized (this) {
             if (proposal.isUpkeep()) {
                 queue.addFirst(ticket);
             } else {
                 queue.addLast(ticket);
             }
+            isIdle = pipeline.isEmpty() && beginningSeveral.get() == 0;
         }
         // On an idle log the proposer writes its own slot, which saves waking two threads.
-        if (takeTurn()) {
+        if (!isIdle) {
+            goOn();
+        } else if (takeTurn()) {
             Trace.run(Phase.TURN, this::writeSlot);
         }
         return ticket;
@@ -197,12 +231,10 @@ public final class Sequencer {
 
     /** Returns false if the proposal was sent back for more preparation. */
     private boolean await(Ticket ticket) {
+        Duration left = LockWaits.PATIENCE.minusNanos(platform.nanoTime() - ticket.sinceNanos);
         if (!ticket.settled.tryAcquire()
-                && !Trace.get(Phase.TURN, () -> platform.acquire(ticket.settled, LockWaits.PATIENCE))) {
-            throw withdraw(ticket)
-                    ? LedgerlineException.busy(
-                            "The store is too slow to take more writes. Nothing was written. Try again.")
-                    : LogCheck.outcomeUnknown("it is too slow");
+                && (left.isNegative() || !Trace.get(Phase.TURN, () -> platform.acquire(ticket.settled, left)))) {
+            throw withdraw(ticket) ? tooSlow() : LogCheck.outcomeUnknown("it is too slow");
         }
         Trace.explain(Phase.TURN, Phase.WRITE, ticket.writeNanos);
         if (ticket.failure != null) {

@@ -11,6 +11,7 @@ final class Ticket {
     /** Whether it may be sent back for more preparation. */
     final boolean mayBounce;
 
+    final long sinceNanos;
     final Semaphore settled = new Semaphore(0);
     final CompletableFuture<Boolean> smooth = new CompletableFuture<>();
     boolean bounced;
@@ -19,7 +20,8 @@ final class Ticket {
     @Nullable
     RuntimeException failure;
 
-    Ticket(Proposal proposal, boolean mayBounce) {
+    Ticket(Proposal proposal, boolean mayBounce, long sinceNanos) {
+        this.sinceNanos = sinceNanos;
         this.proposal = proposal;
         this.mayBounce = mayBounce;
     }
@@ -28,6 +30,6 @@ final class Ticket {
     void settle(@Nullable RuntimeException instead) {
         failure = instead == null ? failure : instead;
         settled.release();
-        smooth.complete(failure == null && !bounced);
+        smooth.complete(failure == null && !bounced && !proposal.isRefusal());
     }
 }

@@ -37,6 +37,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -209,6 +210,9 @@ final class Cluster implements AutoCloseable {
         Link feedLink = Delivery::arrive;
         Link complaintLink = lost -> new byte[0];
 
+        /** If set, it makes the calls in the place of {@link #link}, and need not wait for them. */
+        Function<byte[], Pending<byte[]>> line;
+
         /** Who answers this process at an address, whatever their own address and store. */
         final Map<String, Node> aliases = new HashMap<>();
 
@@ -313,7 +317,9 @@ final class Cluster implements AutoCloseable {
 
         @Override
         public Pending<byte[]> call(String peer, String table, byte[] request) {
-
+            if (line != null) {
+                return line.apply(request);
+            }
             return Pending.blocking(
                     () -> link.carry(() -> at(peer).receive(table, request).finish()));
         }

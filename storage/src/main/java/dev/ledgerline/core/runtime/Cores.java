@@ -39,7 +39,12 @@ public interface Cores extends AutoCloseable {
     /** Like {@link #forEach}, for jobs that mostly wait for the store. */
     void forEachBlocking(int count, IntConsumer job);
 
-    /** The same for each of {@code items}, in their order, and at most {@code atOnce} at a time. */
+    /** Like {@link #forEach}, on the caller alone, but for a thread that takes over from each job that waits for the store. */
+    default void forEachAlone(int count, IntConsumer job) {
+        forEachBlocking(count, job);
+    }
+
+    /** Like {@link #forEachBlocking}, for each of {@code items}, in their order, and at most {@code atOnce} at a time. */
     default <T> void forEachBlocking(List<T> items, int atOnce, Consumer<T> job) {
         Queue<T> left = new ConcurrentLinkedQueue<>(items);
         forEachBlocking(Math.min(atOnce, items.size()), thread -> {

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.runtime;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +38,39 @@ public final class Pending<T> {
     /** Work that happens only when it is finished. */
     public static <T> Pending<T> blocking(Supplier<T> work) {
         return new Pending<>(CompletableFuture.completedFuture(false), work);
+    }
+
+    /** Work in two parts. {@code next} waits for the first, unless that is {@code smooth}, and begins the second. */
+    public static <T> Pending<T> after(CompletableFuture<Boolean> smooth, Supplier<Pending<T>> next) {
+        return new Pending<>(() -> new Retry<>(next.get()), smooth);
+    }
+
+    /** Finishes them in rounds, so that those which begin again wait side by side. Fails with the first that fails. */
+    public static <T> Pending<List<T>> all(List<Pending<T>> parts) {
+        CompletableFuture<Boolean> smooth = CompletableFuture.allOf(
+                        parts.stream().map(Pending::smooth).toArray(CompletableFuture[]::new))
+                .thenApply(ended -> parts.stream().allMatch(Pending::isSmoothNow));
+        return new Pending<>(() -> round(parts), smooth);
+    }
+
+    private static <T> Step<List<T>> round(List<Pending<T>> parts) {
+        List<T> results = new ArrayList<>();
+        List<Pending<T>> next = new ArrayList<>();
+        for (Pending<T> part : parts) {
+            Step<T> step = part.rest.get();
+            while (step instanceof Retry<T> retry && retry.next().isSmoothNow()) {
+                step = retry.next().rest.get();
+            }
+            if (step instanceof Result<T> result) {
+                results.add(result.value());
+            }
+            next.add(step instanceof Retry<T> retry ? retry.next() : done(((Result<T>) step).value()));
+        }
+        return results.size() == parts.size() ? new Result<>(results) : new Retry<>(all(next));
+    }
+
+    private boolean isSmoothNow() {
+        return smooth.getNow(false);
     }
 
     /** Begins {@code work}, whose failure to begin is thrown only when it is finished. */

@@ -164,6 +164,14 @@ final class PooledCores implements Cores {
     }
 
     @Override
+    public void forEachAlone(int count, IntConsumer job) {
+        if (count > 0) {
+            new Loop(count, job, waiting -> tryStoreThread(Trace.carry(waiting::runRemaining)))
+                    .complete(Platform.system());
+        }
+    }
+
+    @Override
     public <T> T inTurn(Effort effort, Supplier<T> job) {
         return turns.inTurn(effort, job);
     }

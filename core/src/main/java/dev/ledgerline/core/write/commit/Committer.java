@@ -96,6 +96,7 @@ public final class Committer {
                 requiredFiles.forgetSample();
             }
         }
+        table.sequencer().awaitRoom();
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
             attempt.resolution.assume(findings);
@@ -162,15 +163,19 @@ public final class Committer {
             Pending<?> decided = isLarge()
                     ? Pending.blocking(this::submitLarge)
                     : table.sequencer().begin(this);
-            // What the sender does about a refusal may block.
-            return new Pending<>(decided.smooth().thenApply(smooth -> smooth && !outcome.isRefusal()), () -> {
-                try {
-                    decided.finish();
-                } finally {
-                    gate.open(this);
-                }
-                return outcome.answer();
-            });
+            return decided.map(proposal -> {
+                        gate.open(this);
+                        return outcome.answer();
+                    })
+                    .recovering(RuntimeException.class, failure -> {
+                        gate.open(this);
+                        throw failure;
+                    });
+        }
+
+        @Override
+        public boolean isRefusal() {
+            return outcome.isRefusal();
         }
 
         private Proposal submitLarge() {

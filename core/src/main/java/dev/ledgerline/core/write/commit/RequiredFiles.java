@@ -10,6 +10,7 @@ import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.StoreWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import java.util.List;
@@ -79,7 +80,12 @@ final class RequiredFiles {
             }
             return Optional.ofNullable(lookAfterSampling(change, state));
         });
-        return () -> Cores.await(look).map(this::objectionTo).orElse(null);
+        return () -> {
+            if (!look.isDone()) {
+                StoreWaits.announce();
+            }
+            return Cores.await(look).map(this::objectionTo).orElse(null);
+        };
     }
 
     /** A coordinator has just opened the files of a stock writer. */
