@@ -21,10 +21,12 @@ import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.plan.Splits;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import dev.ledgerline.core.upkeep.prefetch.IndexAhead;
 import dev.ledgerline.core.write.commit.CommitRequest;
 import dev.ledgerline.core.write.commit.Handles;
@@ -35,6 +37,7 @@ import dev.ledgerline.core.write.merge.MergeObjects;
 import dev.ledgerline.core.write.merge.MergePlan;
 import dev.ledgerline.core.write.merge.MergeTracker;
 import dev.ledgerline.core.write.merge.OpeningSearch;
+import dev.ledgerline.core.write.merge.ResultIndexes;
 import dev.ledgerline.core.write.merge.Results;
 import dev.ledgerline.core.write.merge.TaskResult;
 import java.util.List;
@@ -227,48 +230,65 @@ public final class Merges {
 
     /** The same with the version that {@link #newResult} was given. */
     public void putResult(String id, int task, Change result, @Nullable Long schemaVersion) {
-        prepareResult(id, task, List::of, head -> {
-                    if (schemaVersion == null && !result.adds().isEmpty()) {
-                        ActionSchema.of(head.definition()).requirePlainNames();
-                    }
-                    return result;
-                })
-                .run();
+        awaitingResult(id, task, () -> {}).ifPresent(head -> {
+            if (schemaVersion == null && !result.adds().isEmpty()) {
+                ActionSchema.of(head.definition()).requirePlainNames();
+            }
+            prepare(parse(id), task, result, List.of()).run();
+        });
     }
 
     /**
-     * Checks, indexes and looks up the runs that a worker wrote to the store itself, which takes processor time. Returns the step
-     * that {@linkplain #putResult hands them in}, which only waits for the store.
+     * Begins to {@linkplain #putResult hand in} runs that a worker wrote to the store itself, by waiting for the store to send
+     * them. The step that it returns checks, indexes and looks them up, which takes processor time. That step returns the
+     * last, which only waits for the store again.
      */
-    public Runnable prepareResult(String id, int task, byte[] handle) {
-        return prepareResult(
-                id, task, () -> Change.fromBytes(handle).inlineIds(), head -> Handles.accept(storage, head, handle));
+    public Supplier<Runnable> fetchResult(String id, int task, byte[] handle) {
+        TableState head =
+                awaitingResult(id, task, () -> Handles.fetch(storage, handle)).orElse(null);
+        if (head == null) {
+            return () -> () -> {};
+        }
+        return () -> {
+            Change result = Handles.accept(storage, head, handle);
+            return prepare(parse(id), task, result, Change.fromBytes(handle).inlineIds());
+        };
     }
 
-    private Runnable prepareResult(
-            String id, int task, Supplier<List<RunId>> inlineIds, Function<TableState, Change> checked) {
+    /** The newest state, unless the merge is committed. {@code meanwhile} runs beside the proof of that state. */
+    private Optional<TableState> awaitingResult(String id, int task, Runnable meanwhile) {
         RunId merge = parse(id);
-        Change result = recovery.around(() -> table.ahead(head -> {
-                    if (requireKnown(head, merge).merge(merge).isEmpty()) {
-                        return Optional.<Change>empty();
-                    }
-                    requireTask(head, id, task);
-                    head.features().requireWritable();
-                    return Optional.of(checked.apply(head));
-                }))
-                .orElse(null);
-        if (result == null) {
-            return () -> {};
-        }
+        return recovery.around(() -> table.ahead(head -> {
+            if (requireKnown(head, merge).merge(merge).isEmpty()) {
+                return Optional.<TableState>empty();
+            }
+            requireTask(head, id, task);
+            head.features().requireWritable();
+            meanwhile.run();
+            return Optional.of(head);
+        }));
+    }
+
+    private Runnable prepare(RunId merge, int task, Change result, List<RunId> inlineIds) {
         if (result.runs().anyMatch(run -> run.id().bornSlot() < merge.bornSlot())) {
             throw LedgerlineException.badRequest(
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
         misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
-        IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
+        if (result.adds().size() == 1) {
+            // Several runs become one as they are stored.
+            IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
+        }
         TaskResult found = new Results(table).lookUp(result);
-        List<RunId> handedIn = inlineIds.get();
-        return () -> new MergeObjects(storage, merge).writeResult(task, found, handedIn);
+        return () -> new MergeObjects(storage, merge).writeResult(task, found, inlineIds, this::indexForAll);
+    }
+
+    private ResultIndexes.@Nullable Stored indexForAll(RunRef adds) {
+        TableState state = table.head().peek();
+        IndexAhead.ahead(storage, planner, state, List.of(adds));
+        return storage.members().size() > 1
+                ? new ResultIndexes(storage, planner, IndexedColumn.streamsOf(state)).store(adds)
+                : null;
     }
 
     /** Commits all results as one version. A repeat gives the same version. */

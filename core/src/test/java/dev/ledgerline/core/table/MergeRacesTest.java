@@ -112,7 +112,7 @@ class MergeRacesTest {
     }
 
     private Runnable prepare(Change result) {
-        return other.table().merges().prepareResult(merge, 0, result.toBytes());
+        return other.table().merges().fetchResult(merge, 0, result.toBytes()).get();
     }
 
     @Test

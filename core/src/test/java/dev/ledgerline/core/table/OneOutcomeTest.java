@@ -640,8 +640,9 @@ class OneOutcomeTest {
 
         assertThat(follower.table().commitHandle(handle, KEYED).version()).isEqualTo(version);
         assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().commitHandle(handle, CommitOptions.NONE));
-        assertRefused(ErrorCode.BAD_REQUEST, () -> merges.prepareResult(merge, 0, handle)
-                .run());
+        assertRefused(
+                ErrorCode.BAD_REQUEST,
+                () -> merges.fetchResult(merge, 0, handle).get().run());
         byte[] joined = Change.concat(List.of(Change.fromBytes(handle), sequencer.stored(Edit.add("b", 1))))
                 .toBytes();
         assertRefused(ErrorCode.BAD_REQUEST, () -> cluster.start().table().commitHandle(joined, CommitOptions.NONE))
@@ -653,11 +654,12 @@ class OneOutcomeTest {
         Merges merges = follower.table().merges();
         String merge = merges.open(MergeRequest.of(null, 2)).id();
         byte[] handle = smallHandle();
-        merges.prepareResult(merge, 0, handle).run();
-        merges.prepareResult(merge, 0, handle).run();
+        merges.fetchResult(merge, 0, handle).get().run();
+        merges.fetchResult(merge, 0, handle).get().run();
 
-        assertRefused(ErrorCode.BAD_REQUEST, () -> merges.prepareResult(merge, 1, handle)
-                .run());
+        assertRefused(
+                ErrorCode.BAD_REQUEST,
+                () -> merges.fetchResult(merge, 1, handle).get().run());
         assertRefused(ErrorCode.BAD_REQUEST, () -> follower.table().commitHandle(handle, KEYED));
     }
 
@@ -1071,7 +1073,7 @@ class OneOutcomeTest {
     void aHandleOfSeveralRunsIsUsedUpByATask() {
         String id = sequencer.table().merges().open(MERGE).id();
         Change both = Change.concat(List.of(sequencer.stored(Edit.add("a", 1)), sequencer.stored(Edit.add("b", 1))));
-        sequencer.table().merges().prepareResult(id, 0, both.toBytes()).run();
+        sequencer.table().merges().fetchResult(id, 0, both.toBytes()).get().run();
         sequencer.table().merges().commit(id);
 
         assertRefused(ErrorCode.BAD_REQUEST, () -> sequencer.table().commitHandle(both.toBytes(), KEYED))

@@ -175,6 +175,15 @@ public final class Runs {
         }
     }
 
+    /** Like {@link #readAhead}, but waits, and only if the store has a block cache. */
+    public void fetchIfSmall(RunRef ref) {
+        CachedObject cached = isSmall(ref) ? open(ref).object(0).cached() : null;
+        if (cached != null) {
+            openKeys(ref).readAhead();
+            cached.fetchWhole(new Span(0, ref.entryBytes()));
+        }
+    }
+
     /** For verifying a stored run. Cached blocks and open descriptors would hide what has happened to it. */
     public Run reopen(RunRef ref) {
         ref.objectNames().forEach(store instanceof BlockCache blocks ? blocks::forgetBlocks : store::distrust);
@@ -287,7 +296,9 @@ public final class Runs {
         RunObject object = run.object(part);
         CachedObject cached = object.cached();
         if (cached != null) {
-            return cached.keep(run.ref().id().toString(), spans, null);
+            String owner = run.ref().id().toString();
+            // Which of a small run's columns are wanted changes with the table's indexes.
+            return isSmall(run.ref()) ? cached.keepAlso(owner, spans.get()) : cached.keep(owner, spans, null);
         }
         // Reading a range and dropping it leaves it in the page cache.
         byte[] dropped = new byte[(int) Math.min(DROPPED_PIECE_BYTES, run.ref().bytes())];

@@ -10,6 +10,7 @@ import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -74,17 +75,28 @@ public final class Indexer implements AutoCloseable {
         if (!resources.platform().acquire(lane.turns, patience)) {
             throw LedgerlineException.busy("Other indexes are being built. Try again shortly.");
         }
-        String name = ColumnIndex.headName(run.ref().id(), column);
-        boolean isFirst = underWay.add(name);
         try {
-            if (isFirst && indexes.find(run, column) == null) {
-                build(run, origin, column, lane);
-            }
+            unlessMade(run, column, () -> build(run, origin, column, lane));
         } finally {
-            if (isFirst) {
+            lane.turns.release();
+        }
+    }
+
+    /** Takes those of a small run's indexes from a bundle that this process neither has nor is building. */
+    public void adopt(Run run, List<FacetStreams> columns, IndexBundle bundle) {
+        columns.forEach(column -> unlessMade(run, column, () -> indexes.adopt(run, column, bundle)));
+    }
+
+    private void unlessMade(Run run, FacetStreams column, Runnable make) {
+        String name = ColumnIndex.headName(run.ref().id(), column);
+        if (underWay.add(name)) {
+            try {
+                if (indexes.find(run, column) == null) {
+                    make.run();
+                }
+            } finally {
                 underWay.remove(name);
             }
-            lane.turns.release();
         }
     }
 

@@ -13,6 +13,7 @@ import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -184,6 +185,42 @@ public final class Indexes {
             }
             return damage;
         }
+    }
+
+    /** Those indexes of a run that are open here, and that each process would otherwise build for itself. */
+    public IndexBundle bundleOf(Run run, List<FacetStreams> columns) {
+        Map<String, ByteBuffer> objects = new LinkedHashMap<>();
+        for (FacetStreams column : areStored(run.ref()) ? List.<FacetStreams>of() : columns) {
+            ColumnIndex index = find(run, column);
+            for (String name : index == null ? List.<String>of() : index.objectNames()) {
+                byte[] content = local.read(name);
+                if (content == null) {
+                    return IndexBundle.EMPTY;
+                }
+                objects.put(name, ByteBuffer.wrap(content));
+            }
+        }
+        return new IndexBundle(objects);
+    }
+
+    /** Takes a small run's index from a bundle, if it is there. The head comes last, as it does from a builder. */
+    void adopt(Run run, FacetStreams column, IndexBundle bundle) {
+        String headName = ColumnIndex.headName(run.ref().id(), column);
+        ByteBuffer content = bundle.objects.get(headName);
+        if (content == null) {
+            return;
+        }
+        byte[] head = Arrays.copyOfRange(content.array(), content.position(), content.limit());
+        ColumnIndex index = new ColumnIndex(run.ref(), column, local, head);
+        for (String name : index.head.pieces.names()) {
+            ByteBuffer piece = bundle.objects.get(name);
+            if (piece == null) {
+                throw CorruptException.missing(name);
+            }
+            local.create(name, piece);
+        }
+        local.create(headName, content);
+        remember(run, column, index);
     }
 
     /** Frees the memory and the local disk that an index takes. */

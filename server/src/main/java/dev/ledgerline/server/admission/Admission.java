@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param reads small plans and look-ups. Every plan starts here, and moves to {@code streams} if it proves large
  * @param tasks like {@code reads}, for the pieces of a merge or of a split plan, which are asked for in bursts
+ * @param results a merge's results while they wait for the store, before and after their turn among the {@code tasks}
  * @param commits small writes. A commit gives its place up while it waits for the log, unless that takes long
  * @param peers calls from other coordinators. Were they in {@code commits}, two coordinators that pass writes to each
  *     other could fill both lanes and wait for ever.
@@ -28,6 +29,7 @@ import java.util.List;
 public record Admission(
         Lane reads,
         Lane tasks,
+        Lane results,
         Lane commits,
         Lane peers,
         Lane followers,
@@ -78,6 +80,7 @@ public record Admission(
                         .limitingKinds()
                         .sheddingBeyond(READS_WAITING_PER_PLACE_IN_OVERLOAD * readers, WAIT_IN_OVERLOAD),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
+                new Lane("results", scaled(heapBytes, 20, 4, 64), waiters, LONG_WAIT).takingGuest(),
                 new Lane("commits", writers, waiters, SHORT_WAIT).sheddingBeyond(waiters, WAIT_IN_OVERLOAD),
                 new Lane("peers", scaled(heapBytes, 8, 30, 256), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT).takingGuest(),
@@ -101,7 +104,7 @@ public record Admission(
     }
 
     public List<Lane> lanes() {
-        return List.of(reads, tasks, commits, peers, followers, loans, fills, streams, uploads, heavy, upkeep);
+        return List.of(reads, tasks, results, commits, peers, followers, loans, fills, streams, uploads, heavy, upkeep);
     }
 
     public List<BufferBudget> buffers() {

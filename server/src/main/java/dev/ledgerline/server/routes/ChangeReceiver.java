@@ -36,7 +36,7 @@ record ChangeReceiver(Tables tables, Cores cores, Admission lanes) {
     }
 
     /**
-     * @param handleLane where a handle is checked, which reads every run that it names
+     * @param handleLane where {@code withHandle} runs
      * @param withHandle takes a handle instead of {@code reader}, and answers
      * @param whole takes a small body instead of {@code reader}, and answers
      */

@@ -16,6 +16,7 @@ import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** A merge from its plan to its commit, and the leases that hand its tasks to workers. */
 record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
@@ -110,13 +111,15 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         Long schemaVersion = exchange.query().optionalNumber("schemaVersion");
         receiver.receive(
                 exchange,
-                lanes.tasks(),
+                lanes.results(),
                 (table, handle) -> {
-                    Runnable handIn = table.merges().prepareResult(id(exchange), number, handle);
-                    // Two writes in a row would hold one of the few places for longer than the check did.
-                    exchange.runIn(lanes.commits(), () -> {
-                        handIn.run();
-                        exchange.sendJson(200, Map.of("task", number));
+                    Supplier<Runnable> check = table.merges().fetchResult(id(exchange), number, handle);
+                    exchange.runIn(lanes.tasks(), () -> {
+                        Runnable store = check.get();
+                        exchange.runIn(lanes.results(), () -> {
+                            store.run();
+                            exchange.sendJson(200, Map.of("task", number));
+                        });
                     });
                 },
                 table -> {

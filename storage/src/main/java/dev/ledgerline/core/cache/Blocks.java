@@ -113,6 +113,18 @@ final class Blocks {
         readAhead(blockOf(Math.max(0, span.offset())), blockAfter(span.end()));
     }
 
+    void fetchWhole(Span span) {
+        int first = blockOf(span.offset());
+        int after = blockAfter(span.end());
+        int requests = (after - first + BLOCKS_PER_REQUEST - 1) / BLOCKS_PER_REQUEST;
+        Trace.run(
+                Phase.STORE,
+                () -> cache.fetchers.forEach(requests, i -> {
+                    int from = first + i * BLOCKS_PER_REQUEST;
+                    fetchQuietly(from, Math.min(BLOCKS_PER_REQUEST, after - from));
+                }));
+    }
+
     synchronized void adopt(CacheFile whole) {
         drop();
         end = Math.min(whole.size(), LocalCopy.CACHEABLE_BYTES);

@@ -269,6 +269,26 @@ public final class CachedObject {
                 });
     }
 
+    /** Like {@link #keep}, for an object of which callers want different spans. A copy that lacks some of them grows. */
+    public boolean keepAlso(String owner, List<Span> wanted) {
+        LocalCopy main = kept.main();
+        if (main == null) {
+            return keep(owner, () -> wanted, null);
+        }
+        return wanted.stream().allMatch(span -> main.covers(span.offset(), span.length()))
+                || copy(owner, main.spansWith(wanted), 0, false, filler -> {
+                    filler.from(main);
+                    fillThroughOwner(filler);
+                    // So may the earlier copy have been.
+                    return hasBorrowed;
+                });
+    }
+
+    /** Fetches all of a span in few requests side by side, and waits. It reports no failure: a read asks again. */
+    public void fetchWhole(Span span) {
+        blocks.fetchWhole(span);
+    }
+
     /**
      * Like {@link #keep}, for a large object, of which only its owners keep the {@code wanted} spans. The other members keep
      * the {@code outline} among them, unless they read it often and have room. Returns false if there was no room for the first owner's copy, or for the outline.
@@ -338,7 +358,7 @@ public final class CachedObject {
                 CopyFiller filler = new CopyFiller(name, copy, spans);
                 filler.from(blocks);
                 boolean isBorrowed = beforeStore.test(filler);
-                filler.from(store);
+                filler.from(store, cache.fetchers);
                 BooleanSupplier publication = () -> kept.publish(copy, isOutline);
                 done = isBorrowed ? sharing.publishUnlessDistrusted(location, publication) : publication.getAsBoolean();
             }

@@ -2,6 +2,8 @@ package dev.ledgerline.core.cache;
 
 import dev.ledgerline.core.cache.Borrowing.Want;
 import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -9,13 +11,22 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Fills a new copy of some spans of an object from one source after another. For one thread, and one use. */
 final class CopyFiller {
     /** Passing over a gap of this size costs about as much as another request. */
     private static final int GAP_BYTES = 256 << 10;
 
+    /** A small run's. More come one after another, which lets the log's requests pass between them. */
+    private static final int MOST_REQUESTS_AT_ONCE = 8;
+
     private static final int BUFFER_BYTES = 64 << 10;
+
+    private interface LocalSource {
+        /** Returns false if any of the range is not there. */
+        boolean read(long offset, byte[] into, int at, int length);
+    }
 
     private final String name;
     private final LocalCopy copy;
@@ -35,13 +46,32 @@ final class CopyFiller {
 
     void from(Blocks blocks) {
         byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, copy.file().size())];
-        lacking =
-                lacking.stream().filter(span -> !copyFrom(blocks, span, buffer)).toList();
+        lacking = lacking.stream()
+                .filter(span -> !copyFrom(blocks::readIfHere, span, buffer))
+                .toList();
     }
 
-    private boolean copyFrom(Blocks blocks, Span span, byte[] buffer) {
+    /** Takes over an {@code earlier} copy, whose spans are among this one's. */
+    void from(LocalCopy earlier) {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        for (Span taken : earlier.spans()) {
+            if (copyFrom(earlier::read, taken, buffer)) {
+                lacking = lacking.stream().flatMap(span -> without(span, taken)).toList();
+            }
+        }
+    }
+
+    private static Stream<Span> without(Span span, Span taken) {
+        long before = Math.min(span.end(), taken.offset()) - span.offset();
+        long after = span.end() - Math.max(span.offset(), taken.end());
+        return Stream.concat(
+                before > 0 ? Stream.of(new Span(span.offset(), before)) : Stream.empty(),
+                after > 0 ? Stream.of(new Span(span.end() - after, after)) : Stream.empty());
+    }
+
+    private boolean copyFrom(LocalSource source, Span span, byte[] buffer) {
         for (Span piece : span.pieces(buffer.length)) {
-            if (!blocks.readIfHere(piece.offset(), buffer, 0, (int) piece.length())) {
+            if (!source.read(piece.offset(), buffer, 0, (int) piece.length())) {
                 return false;
             }
             copy.write(piece.offset(), ByteBuffer.wrap(buffer, 0, (int) piece.length()));
@@ -82,19 +112,24 @@ final class CopyFiller {
         return wants;
     }
 
-    void from(Store store) {
-        for (Span stretch : Span.joined(lacking, GAP_BYTES)) {
-            // Small requests let the log's pass between them.
-            for (Span piece : stretch.pieces(IoScheduler.LARGEST_HEDGED_BYTES)) {
-                requireWithin(
-                        piece,
-                        store.stream(
-                                name,
-                                piece,
-                                (offset, bytes, length, size) ->
-                                        copy.write(offset, ByteBuffer.wrap(bytes, 0, length))));
-            }
+    void from(Store store, WaitingThreads fetchers) {
+        List<Span> pieces = Span.joined(lacking, GAP_BYTES).stream()
+                .flatMap(stretch -> stretch.pieces(IoScheduler.LARGEST_HEDGED_BYTES).stream())
+                .toList();
+        if (IoClass.current().isBackground() || pieces.size() > MOST_REQUESTS_AT_ONCE) {
+            pieces.forEach(piece -> fetch(store, piece));
+        } else {
+            fetchers.forEach(pieces.size(), i -> fetch(store, pieces.get(i)));
         }
+    }
+
+    private void fetch(Store store, Span piece) {
+        requireWithin(
+                piece,
+                store.stream(
+                        name,
+                        piece,
+                        (offset, bytes, length, size) -> copy.write(offset, ByteBuffer.wrap(bytes, 0, length))));
     }
 
     private void requireWithin(Span span, long objectBytes) {

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,16 @@ final class LocalCopy {
         more.ends[at] = (int) span.end();
         more.positions[at] = position;
         return more;
+    }
+
+    List<Span> spans() {
+        return IntStream.range(0, offsets.length)
+                .mapToObj(i -> new Span(offsets[i], ends[i] - offsets[i]))
+                .toList();
+    }
+
+    List<Span> spansWith(List<Span> more) {
+        return Span.joined(Stream.concat(spans().stream(), more.stream()).toList(), 0);
     }
 
     CacheFile file() {

@@ -2,10 +2,12 @@ package dev.ledgerline.core.cache;
 
 import static dev.ledgerline.core.store.StoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -17,6 +19,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +64,55 @@ class KeptSpansTest {
         assertCopied("part", new Span(150_003, 2));
         assertNotCopied(store, new Span(100_000, 60_000));
         assertNotCopied(store, new Span(9, 5));
+    }
+
+    @Test
+    void aCopyGrowsByWhatItLacks() throws IOException {
+        Span more = new Span(90_000, 100_000);
+        store.object("part").keepAlso("run", SPANS);
+        direct.delete(List.of("part"));
+        direct.create("part", ByteBuffer.wrap(CONTENT, 0, (int) more.end()));
+
+        assertThat(store.object("part").keepAlso("run", List.of(more))).isTrue();
+
+        restart();
+        direct.delete(List.of("part"));
+        assertThat(store.object("part").keepAlso("run", SPANS)).isTrue();
+        SPANS.forEach(span -> assertCopied("part", span));
+        assertCopied("part", more);
+        assertThat(copies()).hasSize(1);
+    }
+
+    @Test
+    void aCopyThatFailsToGrowStays() {
+        store.object("part").keepAlso("run", SPANS);
+        direct.delete(List.of("part"));
+
+        assertThatThrownBy(() -> store.object("part").keepAlso("run", List.of(new Span(500_000, 10))))
+                .isInstanceOf(CorruptException.class);
+
+        SPANS.forEach(span -> assertCopied("part", span));
+    }
+
+    @Test
+    void fewSpansAreFetchedSideBySide() {
+        Phaser both = new Phaser(2);
+        Store meeting = new ForwardingStore(direct) {
+            @Override
+            public long stream(String name, Span span, Sink sink) {
+                assertThatNoException()
+                        .isThrownBy(() -> both.awaitAdvanceInterruptibly(both.arrive(), 30, TimeUnit.SECONDS));
+                return super.stream(name, span, sink);
+            }
+
+            @Override
+            public Store under(String below) {
+                return direct.under(below);
+            }
+        };
+
+        assertThat(new BlockCache(meeting, resources).object("part").keep("run", () -> SPANS, null))
+                .isTrue();
     }
 
     @Test

@@ -38,6 +38,11 @@ public record Storage(Store store, Runs runs, Resources resources) {
         return store instanceof BlockCache cache ? cache.recent() : null;
     }
 
+    /** The addresses of the coordinators that share their disks, with this one. None if the store has no block cache. */
+    public List<String> members() {
+        return store instanceof BlockCache cache ? cache.sharing().owners().addresses() : List.of();
+    }
+
     /** Runs jobs that each wait for the store about once, and waits. A directory's run in turn. */
     public void fetchSideBySide(int count, IntConsumer job) {
         if (store instanceof BlockCache cache) {

@@ -1,8 +1,6 @@
 package dev.ledgerline.core.upkeep.prefetch;
 
-import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cluster.Router;
-import dev.ledgerline.core.index.Indexer;
 import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.log.Claim;
@@ -21,13 +19,14 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.core.upkeep.indexing.CurrentColumns;
 import dev.ledgerline.core.upkeep.prefetch.Wanted.Need;
+import dev.ledgerline.core.write.merge.ResultIndexes;
+import dev.ledgerline.core.write.merge.TaskResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -36,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares the runs and indexes that this process should hold with those that it has, and fetches what is missing, the most
  * useful bytes first: to the local disk from a store with a block cache, and otherwise to the page cache. It indexes the
- * small runs itself. Only speed depends on it. One thread at a time in each lane.
+ * small runs itself, unless the receiver of a merge's result has. Only speed depends on it. One thread at a time in each lane.
  */
 public final class RunKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RunKeeper.class);
@@ -46,7 +45,7 @@ public final class RunKeeper {
 
     private static final int FETCHED_AT_ONCE = 16;
     private static final int BORROWED_AT_ONCE = 4;
-    private static final int HEADS_AT_ONCE = 48;
+    private static final int SMALL_THINGS_AT_ONCE = 32;
 
     /** A round lasts as long as its slowest request, and a merge's results come faster than short rounds could take them. */
     private static final int SMALL_THINGS_PER_ROUND = 96;
@@ -64,7 +63,7 @@ public final class RunKeeper {
     private final Router router;
     private final Storage storage;
     private final Indexes indexes;
-    private final Indexer indexer;
+    private final Planner planner;
     private final boolean isCached;
     private final UpcomingRuns upcoming;
     private final CurrentColumns columns;
@@ -80,7 +79,7 @@ public final class RunKeeper {
         this.router = router;
         this.storage = table.storage();
         this.indexes = planner.indexes();
-        this.indexer = planner.indexer();
+        this.planner = planner;
         this.isCached = storage.runs().isCached();
         this.upcoming = new UpcomingRuns(table, router, self);
         this.columns = new CurrentColumns(table);
@@ -140,18 +139,15 @@ public final class RunKeeper {
         // Plans are asking for the small things already, and would only fetch them themselves. So would a merge's
         // commit.
         IoClass ioClass = isSmall(first) ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
-        Lock oneCore = storage.platform().newLock();
-        ioClass.run(() -> storage.resources()
-                .cores()
-                .forEachBlocking(
-                        together, !isCached ? 1 : first.need() == Need.HEAD ? HEADS_AT_ONCE : FETCHED_AT_ONCE, each -> {
-                            boolean succeeded = false;
-                            try {
-                                succeeded = fetch(each, copies, holdings, oneCore);
-                            } finally {
-                                holdings.note(each, copies, succeeded);
-                            }
-                        }));
+        int atOnce = !isCached ? 1 : isSmall(first) ? SMALL_THINGS_AT_ONCE : FETCHED_AT_ONCE;
+        ioClass.run(() -> storage.resources().cores().forEachBlocking(together, atOnce, each -> {
+            boolean succeeded = false;
+            try {
+                succeeded = fetch(each, copies, holdings);
+            } finally {
+                holdings.note(each, copies, succeeded);
+            }
+        }));
     }
 
     private static boolean isSmall(Wanted wanted) {
@@ -165,13 +161,7 @@ public final class RunKeeper {
 
     /** Whether all that the lanes last wanted has been tried, in as many copies as the present members should have. For any thread. */
     public boolean isSettled() {
-        return small.isSettled(members()) && large.isSettled(members());
-    }
-
-    private List<String> members() {
-        return storage.store() instanceof BlockCache cache
-                ? cache.sharing().owners().addresses()
-                : List.of();
+        return small.isSettled(storage.members()) && large.isSettled(storage.members());
     }
 
     /** Whether a run's filters, and any share of its paths that this member keeps, have been fetched. For any thread. */
@@ -256,17 +246,23 @@ public final class RunKeeper {
         return !isCached && columns.get().isEmpty()
                 ? List.of()
                 : upcoming.results(state).stream()
-                        .flatMap(result -> Stream.of(
-                                        storedIndexes(result.adds(), Need.HEAD),
-                                        result.adds().stream().map(this::entriesOf),
-                                        result.removes().stream()
-                                                .filter(run -> readsRemoves)
-                                                .map(run -> new Wanted(run, Need.ENTRIES, List.of())),
-                                        storedIndexes(isCached ? result.adds() : List.of(), Need.INDEX),
-                                        keysOf(isCached ? result.adds() : List.of()))
-                                .flatMap(some -> some))
+                        .flatMap(result -> partsOf(result, readsRemoves))
                         .sorted(Comparator.comparing(Wanted::need))
                         .toList();
+    }
+
+    private Stream<Wanted> partsOf(TaskResult result, boolean withRemoves) {
+        List<RunRef> adds = result.change().adds();
+        return Stream.of(
+                        storedIndexes(adds, Need.HEAD),
+                        adds.stream().map(run -> entriesOf(run)
+                                .builtAt(result.indexesOf(run).orElse(null))),
+                        result.change().removes().stream()
+                                .filter(run -> withRemoves)
+                                .map(run -> new Wanted(run, Need.ENTRIES, List.of())),
+                        storedIndexes(isCached ? adds : List.of(), Need.INDEX),
+                        keysOf(isCached ? adds : List.of()))
+                .flatMap(some -> some);
     }
 
     private static Stream<RunRef> liveRuns(TableState state) {
@@ -282,7 +278,7 @@ public final class RunKeeper {
 
     /** Has the disk hold what belongs to the wanted runs, and forgets the others. */
     private Holdings hold(Kind lane, Holdings holdings, List<Wanted> wanted) {
-        holdings.shareAmong(members());
+        holdings.shareAmong(storage.members());
         if (holdings.want(wanted)) {
             storage.resources()
                     .disk()
@@ -299,7 +295,7 @@ public final class RunKeeper {
     }
 
     /** Returns whether it is at hand now. */
-    private boolean fetch(Wanted wanted, int copies, Holdings holdings, Lock oneCore) {
+    private boolean fetch(Wanted wanted, int copies, Holdings holdings) {
         Run run = storage.runs().open(wanted.run());
         try {
             wanted.columns().stream()
@@ -307,7 +303,7 @@ public final class RunKeeper {
                     .forEach(column -> indexes.check(run, column));
             return switch (wanted.need()) {
                 case HEAD -> indexes.open(run, wanted.column()) != null;
-                case ENTRIES -> fetchEntries(run, wanted.columns(), copies, holdings, oneCore);
+                case ENTRIES -> fetchEntries(run, wanted, copies, holdings);
                 case KEYS -> throw new IllegalArgumentException("Keys are fetched by object.");
                 case FILTERS -> fetchFilters(run.ref(), holdings);
                 case INDEX -> indexes.keepLocally(run, wanted.column(), copies);
@@ -325,18 +321,19 @@ public final class RunKeeper {
         return fits;
     }
 
-    private boolean fetchEntries(Run run, List<FacetStreams> indexed, int copies, Holdings holdings, Lock oneCore) {
+    private boolean fetchEntries(Run run, Wanted wanted, int copies, Holdings holdings) {
+        List<FacetStreams> indexed = wanted.columns();
         boolean fits = storage.runs()
                 .fetchEntries(
                         run.ref(),
                         indexed.stream().flatMap(FacetStreams::all).distinct().toList(),
                         copies);
         holdings.noteEntries(run.ref().id(), fits);
-        oneCore.lock();
-        try {
-            indexed.stream().filter(column -> fits).forEach(column -> indexer.build(run, column, PATIENCE));
-        } finally {
-            oneCore.unlock();
+        if (fits) {
+            if (wanted.built() != null) {
+                new ResultIndexes(storage, planner, indexed).fetch(run.ref(), wanted.built());
+            }
+            indexed.forEach(column -> planner.indexer().build(run, column, PATIENCE));
         }
         return fits;
     }

@@ -14,6 +14,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.upkeep.checkpoint.Previews;
 import dev.ledgerline.core.upkeep.compaction.Compactor.Size;
 import dev.ledgerline.core.write.merge.MergeObjects;
+import dev.ledgerline.core.write.merge.TaskResult;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the runs that are about to become live, for a {@link RunKeeper}. One thread at a time in each of its lanes. */
 final class UpcomingRuns {
     private static final Duration LIST_EVERY = Duration.ofMillis(500);
+
+    /** The commit may follow the last result at once, and takes hardly longer than this and a fetch. */
+    private static final Duration LIST_EVERY_WHILE_RESULTS_COME = Duration.ofMillis(150);
 
     /** The last run that the sequencer showed in one lane. */
     private static final class Preview {
@@ -46,7 +50,7 @@ final class UpcomingRuns {
     private final Preview large;
 
     /** By merge and task. */
-    private final Map<RunId, Map<Integer, Change>> results = new HashMap<>();
+    private final Map<RunId, Map<Integer, TaskResult>> results = new HashMap<>();
 
     private long nextListingNanos;
 
@@ -96,11 +100,14 @@ final class UpcomingRuns {
     }
 
     /** The results that have been handed in for the open merges. */
-    List<Change> results(TableState state) {
+    List<TaskResult> results(TableState state) {
         results.keySet().removeIf(id -> state.merge(id).isEmpty());
         if (storage.platform().nanoTime() - nextListingNanos >= 0) {
+            int before = results.values().stream().mapToInt(Map::size).sum();
             state.merges().forEach(this::list);
-            nextListingNanos = storage.platform().nanoTime() + LIST_EVERY.toNanos();
+            boolean areComing = results.values().stream().mapToInt(Map::size).sum() > before;
+            nextListingNanos =
+                    storage.platform().nanoTime() + (areComing ? LIST_EVERY_WHILE_RESULTS_COME : LIST_EVERY).toNanos();
         }
         return results.values().stream()
                 .flatMap(byTask -> byTask.values().stream())
@@ -108,7 +115,7 @@ final class UpcomingRuns {
     }
 
     private void list(Entry.MergeOpened merge) {
-        Map<Integer, Change> known = results.computeIfAbsent(merge.id(), id -> new LinkedHashMap<>());
+        Map<Integer, TaskResult> known = results.computeIfAbsent(merge.id(), id -> new LinkedHashMap<>());
         if (known.size() == merge.tasks()) {
             return;
         }
@@ -116,16 +123,20 @@ final class UpcomingRuns {
         List<Integer> fresh = objects.finishedTasks(merge.tasks()).stream()
                 .filter(task -> !known.containsKey(task))
                 .toList();
-        Change[] read = new Change[fresh.size()];
+        TaskResult[] read = new TaskResult[fresh.size()];
         storage.resources()
                 .cores()
                 .forEachBlocking(read.length, i -> read[i] = stored(objects.resultAhead(fresh.get(i))));
         IntStream.range(0, read.length).forEach(i -> known.put(fresh.get(i), read[i]));
     }
 
-    /** Without its inline runs, which need no fetching and would take memory for as long as the merge is open. */
-    private static Change stored(Change result) {
-        return new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
+    /** Without its findings and inline runs, which need no fetching and would take memory for as long as the merge is open. */
+    private static TaskResult stored(TaskResult result) {
+        Change all = result.change();
+        return new TaskResult(
+                new Change(stored(all.adds()), stored(all.removes()), all.dataChange(), all.digest()),
+                null,
+                result.indexes());
     }
 
     private static List<RunRef> stored(List<RunRef> runs) {

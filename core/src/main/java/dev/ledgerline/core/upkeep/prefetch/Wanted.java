@@ -3,12 +3,25 @@ package dev.ledgerline.core.upkeep.prefetch;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
+import dev.ledgerline.core.write.merge.ResultIndexes;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Something of a run that a process should have at hand. */
-record Wanted(RunRef run, Need need, List<FacetStreams> columns) {
+/**
+ * Something of a run that a process should have at hand.
+ *
+ * @param built where another coordinator has left the small run's indexes
+ */
+record Wanted(RunRef run, Need need, List<FacetStreams> columns, ResultIndexes.@Nullable Stored built) {
+    Wanted(RunRef run, Need need, List<FacetStreams> columns) {
+        this(run, need, columns, null);
+    }
+
+    Wanted builtAt(ResultIndexes.@Nullable Stored place) {
+        return new Wanted(run, need, columns, place);
+    }
+
     /** In the order in which they are fetched, which is that of their use for each byte. */
     enum Need {
         /** The head of one column's stored index. */

@@ -21,9 +21,13 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks runs that were written elsewhere, before they are trusted like the coordinator's own. */
 public final class Handles {
+    private static final Logger LOG = LoggerFactory.getLogger(Handles.class);
+
     /** A merge of the keys of this many runs still fits the smallest memory budget. */
     public static final int MAX_RUNS = 2048;
 
@@ -31,6 +35,20 @@ public final class Handles {
     private static final int RUNS_READ_AHEAD = 2;
 
     private Handles() {}
+
+    /** Waits for the store in place of {@link #accept}, as far as a task's result goes. Leaves all refusals to that. */
+    public static void fetch(Storage storage, byte[] handle) {
+        try {
+            List<RunRef> runs = Change.fromBytes(handle)
+                    .runs()
+                    .filter(run -> !run.isInline())
+                    .limit(storage.runs().isCached() ? RUNS_READ_AHEAD : 0)
+                    .toList();
+            storage.fetchSideBySide(runs.size(), i -> storage.runs().fetchIfSmall(runs.get(i)));
+        } catch (LedgerlineException e) {
+            LOG.debug("Not fetching a handle's runs ahead: {}", e.detail());
+        }
+    }
 
     /** Decodes a client's handle, and checks every sum and path of the runs that it names, and that they fit the table. */
     public static Change accept(Storage storage, TableState state, byte[] handle) {

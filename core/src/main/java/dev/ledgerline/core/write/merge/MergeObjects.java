@@ -18,7 +18,10 @@ import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,17 +82,28 @@ public final class MergeObjects {
      * The store decides between racing results: the first counts.
      *
      * @param inlineIds those that its inline runs had in a handle
+     * @param share stores the indexes of the run of adds that the task keeps, if others are to fetch them
      */
-    public void writeResult(int task, TaskResult handedIn, List<RunId> inlineIds) {
-        requireNotLost(task);
+    public void writeResult(
+            int task,
+            TaskResult handedIn,
+            List<RunId> inlineIds,
+            Function<RunRef, ResultIndexes.@Nullable Stored> share) {
         Change result = handedIn.change();
-        // The runs that were handed in are used up even if the task keeps a copy of them.
-        SingleUse.reserveForTask(storage, result, inlineIds, id, task);
         Change stored =
                 new Change(stored(result.adds()), stored(result.removes()), result.dataChange(), result.digest());
+        Queue<ResultIndexes.Stored> indexes = new ConcurrentLinkedQueue<>();
+        List<Runnable> first = List.of(
+                () -> requireNotLost(task),
+                // The runs that were handed in are used up even if the task keeps a copy of them.
+                () -> SingleUse.reserveForTask(storage, result, inlineIds, id, task),
+                () -> stored.adds().stream().map(share).filter(Objects::nonNull).forEach(indexes::add));
+        storage.fetchSideBySide(first.size(), i -> first.get(i).run());
         try {
             Envelope.TASK_RESULT.create(
-                    storage.store(), id.objectName(RESULT + task), new TaskResult(stored, handedIn.findings()));
+                    storage.store(),
+                    id.objectName(RESULT + task),
+                    new TaskResult(stored, handedIn.findings(), List.copyOf(indexes)));
             Envelope.WITNESS.create(storage.store(), id.objectName(RECEIPT + task), "");
         } catch (LedgerlineException e) {
             throw new LedgerlineException(
@@ -101,7 +115,8 @@ public final class MergeObjects {
 
     private void requireNotLost(int task) {
         String name = id.objectName(RESULT + task);
-        if (storage.store().size(id.objectName(RECEIPT + task)) >= 0
+        // On S3, one read tells that an object is absent, where asking for its size takes two requests.
+        if (storage.store().read(id.objectName(RECEIPT + task)) != null
                 && storage.store().size(name) < 0) {
             throw CorruptException.missing(name);
         }
@@ -121,19 +136,19 @@ public final class MergeObjects {
 
     /** Reads by name, which no cache answers. */
     public Change result(int task) {
-        return required(task, read(task));
+        return required(task, read(task)).change();
     }
 
     /** Like {@link #result}, and leaves a copy for the commit. */
-    public Change resultAhead(int task) {
+    public TaskResult resultAhead(int task) {
         return required(task, recall(task));
     }
 
-    private Change required(int task, @Nullable TaskResult result) {
+    private TaskResult required(int task, @Nullable TaskResult result) {
         if (result == null) {
             throw CorruptException.missing(id.objectName(RESULT + task));
         }
-        return result.change();
+        return result;
     }
 
     private @Nullable TaskResult read(int task) {

@@ -20,6 +20,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import dev.ledgerline.core.upkeep.job.Grant;
 import dev.ledgerline.core.upkeep.job.Leases;
 import dev.ledgerline.core.write.commit.CommitRequest;
@@ -310,18 +311,19 @@ public final class MergeTracker {
             TaskResult all = stored == null ? results.gather(merge, List.of()) : stored;
             // Runs that come from now on are compared with them, perhaps in the sequencer's turn.
             results.fetch(all.change().runs().toList());
-            ResultIndexes.await(
-                    table.storage(),
-                    planner.indexes(),
-                    table.head().peek(),
-                    all.change().adds());
+            new ResultIndexes(
+                            table.storage(),
+                            planner,
+                            IndexedColumn.streamsOf(table.head().peek()))
+                    .complete(all);
             return all;
         }
 
         long commit(CommitOptions stated, @Nullable Long gathered) {
             LockWaits.await(checking, "checking or committing this merge");
             return whileChecking(() -> {
-                TableState state = table.current();
+                // While it seems open, the log has the last word on the commit and on each refusal.
+                TableState state = stateFor(merge.id());
                 if (state.merge(merge.id()).isEmpty()) {
                     return requireCommitted(state, merge.id());
                 }

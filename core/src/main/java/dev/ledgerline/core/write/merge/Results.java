@@ -62,7 +62,7 @@ public final class Results {
                 removes.search(runs);
                 return Findings.of(FoundRows.NONE, removes.knownIn(runs));
             });
-            return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null);
+            return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of());
         } catch (LedgerlineException e) {
             LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
             return TaskResult.of(result);
@@ -108,7 +108,8 @@ public final class Results {
 
     private TaskResult gatherIn(Entry.MergeOpened merge, List<RunRef> records) {
         FoundRows.Union removed = new FoundRows.Union();
-        Change change = readAll(merge, removed);
+        TaskResult read = readAll(merge, removed);
+        Change change = read.change();
         try (Loan rows = storage.resources().cache().newLoan()) {
             FoundRows removes = removed.finish();
             rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
@@ -126,14 +127,14 @@ public final class Results {
             List<RunRef> runs =
                     Stream.concat(files.refs().stream(), records.stream()).toList();
             return new TaskResult(
-                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)));
+                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)), read.indexes());
         }
     }
 
     /** Hundreds of runs would otherwise be fetched one after another, as a pass meets them. */
     void fetch(List<RunRef> runs) {
         if (storage.runs().isCached()) {
-            // A copy keeps only what its first fetch asks for, and these runs have yet to be indexed.
+            // With what plans and index builds read, so that the keeper need not fetch again.
             List<StreamId> indexed = IndexedColumn.streamsOf(table.head().peek()).stream()
                     .flatMap(FacetStreams::all)
                     .distinct()
@@ -143,13 +144,13 @@ public final class Results {
         }
     }
 
-    private Change readAll(Entry.MergeOpened merge, FoundRows.Union removed) {
+    private TaskResult readAll(Entry.MergeOpened merge, FoundRows.Union removed) {
         MergeObjects objects = new MergeObjects(storage, merge.id());
-        @Nullable Change[] byTask = new Change[merge.tasks()];
+        @Nullable TaskResult[] byTask = new TaskResult[merge.tasks()];
         storage.fetchSideBySide(byTask.length, task -> {
             TaskResult result = objects.recall(task);
             if (result != null) {
-                byTask[task] = result.change();
+                byTask[task] = new TaskResult(result.change(), null, result.indexes());
                 if (!result.change().removes().isEmpty()) {
                     removed.add(
                             result.findings() == null
@@ -165,7 +166,11 @@ public final class Results {
         if (!missing.isEmpty()) {
             throw unfinished(merge, missing);
         }
-        return Change.concat(Stream.of(byTask).map(Objects::requireNonNull).toList());
+        List<TaskResult> all = Stream.of(byTask).map(Objects::requireNonNull).toList();
+        return new TaskResult(
+                Change.concat(all.stream().map(TaskResult::change).toList()),
+                null,
+                all.stream().flatMap(result -> result.indexes().stream()).toList());
     }
 
     private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {

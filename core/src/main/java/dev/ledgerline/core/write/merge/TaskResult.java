@@ -2,18 +2,33 @@ package dev.ledgerline.core.write.merge;
 
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.snapshot.Findings;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The actions of one task, or of all of a merge's.
  *
  * @param findings for one task, they cover only its removes
+ * @param indexes of those of its adds whose receivers have stored them
  */
 public record TaskResult(
-        @Tag("c") Change change, @Tag("f") @Nullable Findings findings) {
+        @Tag("c") Change change,
+        @Tag("f") @Nullable Findings findings,
+        @Tag("x") List<ResultIndexes.Stored> indexes) {
+
+    public TaskResult {
+        indexes = Objects.requireNonNullElse(indexes, List.of()); // Release 0.4.0 names none.
+    }
 
     static TaskResult of(Change change) {
-        return new TaskResult(change, null);
+        return new TaskResult(change, null, List.of());
+    }
+
+    public Optional<ResultIndexes.Stored> indexesOf(RunRef run) {
+        return indexes.stream().filter(stored -> stored.run().equals(run.id())).findFirst();
     }
 }
