@@ -14,6 +14,9 @@ public record MemberList(String self, List<Member> members) {
     /** In the replies of a coordinator that would rather have its clients use another. */
     public static final String AVOID_HEADER = "Ledgerline-Avoid";
 
+    /** In the replies of a coordinator that refuses small requests early. Copies and repeats would only add to its load. */
+    public static final String OVERLOADED_HEADER = "Ledgerline-Overloaded";
+
     /** In a request, the id of the only process that may serve it. In the reply to {@code /health}, that of its sender. */
     public static final String ID_HEADER = "Ledgerline-Member";
 

@@ -32,11 +32,13 @@ public record Sequencing(long here, long everywhere) {
         return here + "/" + everywhere;
     }
 
-    /**
-     * Whether to keep requests off this one of so many coordinators. It must sequence more than twice its share, which
-     * fewer than half of them can. And the more others there are, the less it costs to do without it.
-     */
+    /** Whether it sequences more than twice its share, which fewer than half of so many coordinators can. */
+    public boolean standsOutAmong(int coordinators) {
+        return here * coordinators > 2 * everywhere;
+    }
+
+    /** Whether to keep all requests off it. The more others there are, the less it costs to do without it. */
     public boolean deservesSparingAmong(int coordinators) {
-        return here * coordinators > 2 * everywhere && here * (coordinators - 1) >= HEAVY;
+        return standsOutAmong(coordinators) && here * (coordinators - 1) >= HEAVY;
     }
 }

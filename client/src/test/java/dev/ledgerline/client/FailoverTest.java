@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -46,18 +47,26 @@ class FailoverTest extends Fakes {
     }
 
     @Test
-    void aQuietWriterLeavesAFrozenCoordinatorBetweenTwoCommits() throws Exception {
+    void aQuietWriterLeavesAFrozenCoordinatorWithinAQuarterOfASecond() throws Exception {
         FakeCoordinator[] both = {answering(version(0)), answering(version(1))};
-        TableClient table = table(both);
-        int home = (int) table.commit(ONE_FILE);
+        SteppedTransport time = new SteppedTransport(both[0].url() + "," + both[1].url());
+        try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
+            TableClient table = client.table("t").withId("first");
+            int home = (int) table.commit(ONE_FILE);
+            both[home].frozen = true;
 
-        both[home].frozen = true;
-        both[1 - home].pinged.await();
+            CompletableFuture<Long> next = CompletableFuture.supplyAsync(() -> table.commit(ONE_FILE));
+            while (both[home].received.size() < 2) {
+                Thread.sleep(1);
+            }
+            time.pass(Duration.ofMillis(125));
+            assertThat(both[home].pinged.await(10, TimeUnit.SECONDS)).isTrue();
+            time.pass(Duration.ofMillis(125));
 
-        assertThat(table.commit(ONE_FILE)).isEqualTo(1 - home);
-        assertThat(both[home].received)
-                .filteredOn(request -> request.method().equals("POST"))
-                .hasSize(1);
+            assertThat(next.get(10, TimeUnit.SECONDS)).isEqualTo(1 - home);
+            assertThat(table.commit(ONE_FILE)).isEqualTo(1 - home);
+            assertThat(both[home].received).hasSize(2);
+        }
     }
 
     /** The clock stops short of the 10 s for which a coordinator with no alternative is waited for. */
@@ -121,15 +130,28 @@ class FailoverTest extends Fakes {
         String whole = FakeCoordinator.plan(1, lines);
         for (String sent : List.of(whole, whole.substring(0, whole.length() - 100))) {
             FakeCoordinator[] both = {answering(sent), answering(sent)};
-            try (InputStream plan = table(both).planBytes(PlanRequest.where(null), PlanFormat.JSON_LINES)) {
+            SteppedTransport time = new SteppedTransport(both[0].url() + "," + both[1].url());
+            try (LedgerlineClient client = new LedgerlineClient(time.transport);
+                    InputStream plan = client.table("t")
+                            .withId("first")
+                            .planBytes(PlanRequest.where(null), PlanFormat.JSON_LINES)) {
                 int home = both[0].received.isEmpty() ? 1 : 0;
                 both[home].frozen = true;
-                both[1 - home].pinged.await();
+                while (!time.isDown(home)) {
+                    time.pass(Duration.ofMillis(100));
+                    Thread.sleep(10);
+                }
+                FutureTask<byte[]> rest = new FutureTask<>(plan::readAllBytes);
+                new Thread(rest).start();
+                while (!rest.isDone()) {
+                    time.pass(Duration.ofMillis(sent.equals(whole) ? 0 : 100));
+                    Thread.sleep(10);
+                }
 
                 if (sent.equals(whole)) {
-                    assertThat(plan.readAllBytes()).hasSize(lines.length());
+                    assertThat(rest.get()).hasSize(lines.length());
                 } else {
-                    assertThatThrownBy(plan::readAllBytes).isInstanceOf(IOException.class);
+                    assertThatThrownBy(rest::get).hasCauseInstanceOf(IOException.class);
                 }
             }
         }
@@ -226,7 +248,7 @@ class FailoverTest extends Fakes {
             new Thread(checkpoint).start();
             begun.await();
             for (int seconds = 0; seconds < 3; seconds++) {
-                time.passOneSecond();
+                time.passUntilHeard(Duration.ofSeconds(1));
             }
             // A limit in real time, such as one left on the socket, must not end it either.
             Thread.sleep(3000);

@@ -3,9 +3,13 @@ package dev.ledgerline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.client.transport.SteppedTransport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest extends Fakes {
@@ -31,5 +35,62 @@ class OverloadTest extends Fakes {
         assertThat(fake.received).hasSizeLessThanOrEqualTo(4);
         released.countDown();
         assertThat(waiting.join()).isEqualTo(1);
+    }
+
+    @Test
+    void aClientWithNothingInFlightSendsNoProbe() throws Exception {
+        FakeCoordinator[] both = {answering(version(0)), answering(version(1))};
+        SteppedTransport time = new SteppedTransport(both[0].url() + "," + both[1].url());
+        try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
+            int home = (int) client.table("t").withId("first").commit(ONE_FILE);
+
+            time.pass(Duration.ofSeconds(30));
+
+            assertThat(both[home].pinged.await(1, TimeUnit.SECONDS)).isFalse();
+        }
+    }
+
+    @Test
+    void aRequestThatWaitsAtAnOverloadedCoordinatorIsHedgedOnlyOnceThatHasEnded() throws Exception {
+        AtomicInteger copies = new AtomicInteger();
+        CountDownLatch held = new CountDownLatch(1);
+        FakeCoordinator.Script holdsTheFirst = request -> {
+            if (copies.incrementAndGet() > 1) {
+                return version(1);
+            }
+            held.countDown();
+            return FakeCoordinator.never();
+        };
+        List<FakeCoordinator> both = List.of(coordinator(holdsTheFirst), coordinator(holdsTheFirst));
+        both.forEach(fake -> fake.health = overloaded(fake.health));
+        SteppedTransport time = new SteppedTransport(both.get(0).url() + "," + both.get(1).url());
+        try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
+            CompletableFuture<Long> commit = CompletableFuture.supplyAsync(
+                    () -> client.table("t").withId("first").commit(ONE_FILE));
+            held.await();
+            time.passUntilHeard(Duration.ofMillis(400));
+            time.passUntilHeard(Duration.ofMillis(1100));
+            time.passUntilHeard(Duration.ofMillis(1100));
+            assertThat(copies).hasValue(1);
+
+            both.forEach(fake -> fake.health = FakeCoordinator.ok("{}"));
+            time.pass(Duration.ofMillis(1100));
+
+            assertThat(commit.join()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aCoordinatorThatSaysItIsOverloadedGetsFewRepeats() throws Exception {
+        FakeCoordinator fake = answering(overloaded(FakeCoordinator.problem(ErrorCode.BUSY)));
+        TableClient table = client(Duration.ofMillis(700), fake).table("t").withId("first");
+
+        assertThat(failureOf(() -> table.commit(ONE_FILE)).code()).isEqualTo(ErrorCode.BUSY);
+
+        assertThat(fake.received).hasSizeLessThanOrEqualTo(3);
+    }
+
+    private static String overloaded(String reply) {
+        return reply.replaceFirst("\r\n", "\r\nLedgerline-Overloaded: true\r\n");
     }
 }

@@ -24,6 +24,9 @@ final class Endpoint {
 
     private static final long AVOID_AS_ASKED_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Longer than an overloaded coordinator keeps a small request waiting. */
+    private static final long OVERLOAD_BELIEVED_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final URI address;
 
     /** The id of the process that is expected here, unless the user gave this address. */
@@ -40,6 +43,7 @@ final class Endpoint {
     private volatile long busyUntilNanos;
     private volatile Standing standing = Standing.TRUSTED;
     private volatile boolean asksToBeAvoided;
+    private volatile boolean saidOverloaded;
     private volatile @Nullable String digest;
     private volatile @Nullable String takenDigest;
     private volatile boolean closed;
@@ -155,6 +159,7 @@ final class Endpoint {
         heard(Sequencing.parse(reply.header(Sequencing.HEADER)));
         digest = reply.header(MemberList.DIGEST_HEADER);
         asksToBeAvoided = reply.header(MemberList.AVOID_HEADER) != null;
+        saidOverloaded = reply.header(MemberList.OVERLOADED_HEADER) != null;
     }
 
     boolean asksToBeAvoided() {
@@ -165,9 +170,13 @@ final class Endpoint {
         busyUntilNanos = clock.getAsLong() + believedFor.toNanos();
     }
 
-    /** Whether it has lately refused a request, and still has others of this client's. More could only add to that. */
+    boolean saysOverloaded() {
+        return saidOverloaded && clock.getAsLong() - lastHeardNanos < OVERLOAD_BELIEVED_NANOS;
+    }
+
+    /** Whether it says so, or has lately refused a request and still has others of this client's. More could only add to that. */
     boolean isOverloaded() {
-        return clock.getAsLong() - busyUntilNanos < 0 && hasCallers();
+        return saysOverloaded() || (clock.getAsLong() - busyUntilNanos < 0 && hasCallers());
     }
 
     Sequencing sequencing() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses among the coordinators. A client that asks little keeps to one, its home, and so needs one connection, which
  * stays warm. Homes are drawn at random, so a crowd of such clients spreads evenly. What a client asks beyond that goes
- * to all that are in good standing. Thread-safe.
+ * to all that are in good standing. A home is not a busy table's sequencer if another will do: when that one freezes, the
+ * others notice at once, and a quiet client only with its next request. Thread-safe.
  */
 final class Endpoints {
     /** A home gets two requests a second, and ten in a row after a pause. */
@@ -31,12 +32,13 @@ final class Endpoints {
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
     // What counts against a coordinator. Each outweighs all below it.
-    private static final int LOST = 32;
-    private static final int DOWN = 16;
-    private static final int TRIED = 8;
-    private static final int UNREADY = 4;
-    private static final int SPARED = 2;
-    private static final int SLOW = 1;
+    private static final int LOST = 64;
+    private static final int DOWN = 32;
+    private static final int TRIED = 16;
+    private static final int UNREADY = 8;
+    private static final int SPARED = 4;
+    private static final int SLOW = 2;
+    private static final int SEQUENCES = 1;
 
     private final List<Endpoint> all;
     private final TransportSettings settings;
@@ -114,25 +116,19 @@ final class Endpoints {
         return was;
     }
 
-    /** Those that the next requests are likely to go to. None if there is no choice, or the client has fallen idle. */
-    synchronized List<Endpoint> inUse() {
+    /** The one that will be the home once it has answered. Null if no move is due, or the client has fallen idle. */
+    synchronized @Nullable Endpoint nextHome() {
         if (all.size() == 1 || clock.getAsLong() - inUseUntilNanos >= 0) {
-            return List.of();
+            return null;
         }
-        Endpoint current = home(Set.of());
-        ToLongFunction<Endpoint> rank = rank(Set.of());
-        return all.stream()
-                .filter(endpoint -> endpoint.standing() != Standing.DOWN)
-                .filter(endpoint -> endpoint.equals(current)
-                        || endpoint.equals(nextHome)
-                        || (endpoint.wasUsedLately() && rank.applyAsLong(endpoint) == 0))
-                .toList();
+        home(Set.of());
+        return nextHome;
     }
 
     /** A home that is still good is left only once the next has answered, so that no caller tries that one out. */
     private Endpoint home(Set<Endpoint> tried) {
         long now = clock.getAsLong();
-        ToLongFunction<Endpoint> rank = rank(tried);
+        ToLongFunction<Endpoint> rank = rankAsHome(tried);
         Endpoint drawn = least(rank);
         if (rank.applyAsLong(drawn) < rank.applyAsLong(home)) {
             leave(drawn, rank, now);
@@ -150,7 +146,7 @@ final class Endpoints {
     /** A home that is only to be spared may have just taken over from a frozen one, which must not be tried blind. */
     private void leave(Endpoint better, ToLongFunction<Endpoint> rank, long now) {
         long own = rank.applyAsLong(home);
-        if (own >= TRIED || (own & SPARED) == 0 || now - better.lastHeardNanos() < FRESH_NANOS) {
+        if (own >= TRIED || ((own & SPARED) == 0 && own != SEQUENCES) || now - better.lastHeardNanos() < FRESH_NANOS) {
             moveTo(better, now);
         } else if (nextHome == null || rank.applyAsLong(nextHome) >= own) {
             nextHome = better;
@@ -189,14 +185,23 @@ final class Endpoints {
      * clients must not gather at it.
      */
     private ToLongFunction<Endpoint> rank(Set<Endpoint> tried) {
-        int alive = (int)
-                all.stream().filter(each -> each.standing() != Standing.DOWN).count();
+        int alive = alive();
         return endpoint -> (endpoint.standing() == Standing.DOWN ? DOWN : 0)
                 + (endpoint.isLost() ? LOST : 0)
                 + (tried.contains(endpoint) ? TRIED : 0)
                 + (endpoint.asksToBeAvoided() ? UNREADY : 0)
                 + (endpoint.sequencing().deservesSparingAmong(alive) ? SPARED : 0)
                 + (endpoint.standing() == Standing.SLOW ? SLOW : 0);
+    }
+
+    private ToLongFunction<Endpoint> rankAsHome(Set<Endpoint> tried) {
+        ToLongFunction<Endpoint> rank = rank(tried);
+        int alive = alive();
+        return endpoint -> rank.applyAsLong(endpoint) + (endpoint.sequencing().standsOutAmong(alive) ? SEQUENCES : 0);
+    }
+
+    private int alive() {
+        return (int) all.stream().filter(each -> each.standing() != Standing.DOWN).count();
     }
 
     /** Each of several equals is as likely, so that the neighbour of a bad one does not get a double share. */

@@ -14,6 +14,8 @@ final class Hedging {
     /** A request that has waited so many times too long may be stuck for good, and is hedged whatever the budget. */
     private static final int TIMES_OVERDUE = 10;
 
+    private static final long UNKNOWN_LATE_NANOS = Duration.ofMillis(300).toNanos();
+
     private final long leastDelayNanos;
     private final int mostCredit;
     private long usualNanos = -1;
@@ -41,6 +43,11 @@ final class Hedging {
 
     synchronized long delayNanos() {
         return usualNanos < 0 ? Duration.ofSeconds(1).toNanos() : Math.max(leastDelayNanos, TIMES_USUAL * usualNanos);
+    }
+
+    /** After how long a request is late, so that its coordinator's silence is worth a probe. */
+    synchronized long lateNanos() {
+        return usualNanos < 0 ? UNKNOWN_LATE_NANOS : usualNanos + usualNanos / 2;
     }
 
     /** Whether a request that has waited so long, and at least the delay, may be hedged now. If so, pays for it. */

@@ -28,11 +28,10 @@ import org.jspecify.annotations.Nullable;
  * checkpoint or a large commit may rightly take minutes. Instead, one thread looks at all of them every tick:
  *
  * <ul>
- *   <li>A coordinator that has gone quiet is asked for {@code /health}. If that too goes unanswered, or says
- *       that the store is out of reach, its requests are aborted and so retried elsewhere.
- *   <li>So is one that the next request will go to, while none is in flight. A writer that commits every few seconds
- *       thus leaves a frozen coordinator in between, and has a connection to the next.
- *   <li>A small request that is unanswered for unusually long is {@linkplain Hedging hedged}.
+ *   <li>A coordinator that is silent while a request is late there is asked for {@code /health}. If that too goes
+ *       unanswered, or says that the store is out of reach, its requests are aborted and so retried elsewhere.
+ *   <li>A small request is {@linkplain Hedging hedged} if it is unanswered for unusually long, or that probe is. A
+ *       coordinator that says it is overloaded gets no hedge, and causes none for as long as it answers.
  *   <li>An avoided coordinator is trusted again once it answers a real read promptly, so no caller is the test.
  *       There is at most one such read for each attempt of a caller's: thousands of mostly idle clients would otherwise
  *       keep a cluster overloaded with their tests alone.
@@ -49,8 +48,8 @@ final class Watchdog implements AutoCloseable {
     private static final long LONGEST_QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** With a tick and {@link #PROBE_NANOS}, less than the three seconds in which callers are to be served as before. */
-    private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1250);
+    /** A living coordinator answers a probe from memory. This leaves room for a short collection. */
+    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** With nowhere else to go, a pause is better waited out. */
     private static final long LAST_RESORT_PROBE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -109,10 +108,9 @@ final class Watchdog implements AutoCloseable {
         if (all.stream().anyMatch(endpoint -> !endpoint.inFlight().isEmpty())) {
             lookSoon();
         }
-        for (Endpoint endpoint : endpoints.inUse()) {
-            if (endpoint.nowNanos() - endpoint.lastHeardNanos() > PULSE_NANOS && !probes.containsKey(endpoint)) {
-                probe(endpoint, HEALTH, prompt -> {});
-            }
+        Endpoint nextHome = endpoints.nextHome();
+        if (nextHome != null && !probes.containsKey(nextHome)) {
+            probe(nextHome, HEALTH, prompt -> {});
         }
         all.stream().filter(this::strandsCallers).forEach(this::seekAlternativeTo);
         for (int step = 1; step <= all.size(); step++) {
@@ -149,32 +147,49 @@ final class Watchdog implements AutoCloseable {
     private void look(Endpoint endpoint) {
         long now = endpoint.nowNanos();
         endpoint.closeOldIdle();
-        long longestWait = 0;
+        boolean isDoubted = false;
         for (Attempt attempt : endpoint.inFlight()) {
             Race race = attempt.race();
             if (race != null) {
-                longestWait = Math.max(longestWait, now - attempt.startedNanos());
+                isDoubted |= isLateInSilence(attempt, race, now);
                 assist(attempt, race, now);
             }
         }
         Attempt probe = probes.get(endpoint);
         if (probe != null) {
             expire(probe, now);
-        } else if (longestWait > QUIET_NANOS && now - endpoint.lastHeardNanos() > quietAfter(longestWait)) {
+        } else if (isDoubted) {
             probe(endpoint, HEALTH, prompt -> {});
         }
     }
 
-    /** A coordinator that is alive but has kept a request for seconds is overloaded, and is asked less often. */
-    private static long quietAfter(long longestWait) {
-        return Math.max(QUIET_NANOS, Math.min(longestWait / 4, LONGEST_QUIET_NANOS));
+    /** A coordinator that is alive but overloaded, or has kept a request for seconds, is asked less often. */
+    private static boolean isLateInSilence(Attempt attempt, Race race, long now) {
+        Endpoint endpoint = attempt.endpoint();
+        long waited = now - attempt.startedNanos();
+        long silent = Math.min(waited, now - endpoint.lastHeardNanos());
+        long allowed = race.wantsHedge() ? Math.max(PROMPT_NANOS, race.hedging().lateNanos()) : QUIET_NANOS;
+        if (silent < waited) {
+            allowed = Math.max(Math.max(allowed, QUIET_NANOS), waited / 4);
+        }
+        return silent > LONGEST_QUIET_NANOS || (silent > allowed && !endpoint.saysOverloaded());
+    }
+
+    /** For how long a probe has been under way, if nothing at all has been heard since it began. */
+    private long unansweredNanos(Endpoint endpoint) {
+        Attempt probe = probes.get(endpoint);
+        return probe == null || endpoint.lastHeardNanos() - probe.startedNanos() >= 0
+                ? 0
+                : endpoint.nowNanos() - probe.startedNanos();
     }
 
     private void assist(Attempt attempt, Race race, long now) {
         if (race.isAbandoned()) {
             attempt.abort("the caller was interrupted");
         } else if (race.wantsHedge()) {
-            long leftNanos = attempt.startedNanos() + race.hedging().delayNanos() - now;
+            long leftNanos = unansweredNanos(attempt.endpoint()) >= PROMPT_NANOS
+                    ? 0
+                    : attempt.startedNanos() + race.hedging().delayNanos() - now;
             if (leftNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
                 var unused = ticker.schedule(() -> hedge(race), leftNanos, TimeUnit.NANOSECONDS);
             }
@@ -192,21 +207,17 @@ final class Watchdog implements AutoCloseable {
         }
     }
 
-    private static boolean mayHedge(Race race, Endpoint other) {
-        if (other.isOverloaded()) {
+    private boolean mayHedge(Race race, Endpoint other) {
+        Attempt first = race.first();
+        boolean isSilent = unansweredNanos(first.endpoint()) >= QUIET_NANOS;
+        if (!isSilent && (first.endpoint().saysOverloaded() || other.saysOverloaded())) {
+            return false;
+        } else if (other.isOverloaded()) {
             return race.hedging().trySpend();
         }
-        Attempt first = race.first();
         boolean isKnownToHelp = first.endpoint().standing() != Standing.TRUSTED && other.standing() == Standing.TRUSTED;
-        return isKnownToHelp
-                || isSilentBeside(first, other)
-                || race.hedging().tryPay(other.nowNanos() - first.startedNanos());
-    }
-
-    /** While a table changes hands, all its requests are slow and use the budget up. Those at the silent coordinator need it most. */
-    private static boolean isSilentBeside(Attempt first, Endpoint other) {
-        return first.endpoint().lastHeardNanos() - first.startedNanos() < 0
-                && other.lastHeardNanos() - first.startedNanos() > 2 * QUIET_NANOS;
+        // While a table changes hands, all its requests are slow and use the budget up. Those at a silent one need it most.
+        return isKnownToHelp || isSilent || race.hedging().tryPay(other.nowNanos() - first.startedNanos());
     }
 
     /** @param onAnswer is told whether the answer was prompt */

@@ -59,7 +59,7 @@ class EndpointsTest {
         Endpoint last = writer.next(Set.of());
         for (int i = 0; i < 10_000; i++) {
             nanos.addAndGet(Duration.ofSeconds(6).toNanos());
-            writer.inUse().forEach(pinged -> pinged.heard(Sequencing.NONE));
+            Stream.ofNullable(writer.nextHome()).forEach(pinged -> pinged.heard(Sequencing.NONE));
             Endpoint home = writer.next(Set.of());
             moves += home.equals(last) ? 0 : 1;
             homes.add(home);
@@ -112,14 +112,10 @@ class EndpointsTest {
         successor.heard(new Sequencing(500, 500));
         assertThat(ask(writer, 3, Duration.ofSeconds(1))).containsOnlyKeys(successor);
 
-        writer.inUse().stream()
-                .filter(pinged -> !pinged.equals(successor))
-                .forEach(pinged -> pinged.avoid(Standing.DOWN, Duration.ofMinutes(1)));
+        writer.nextHome().avoid(Standing.DOWN, Duration.ofMinutes(1));
         assertThat(ask(writer, 1, Duration.ofSeconds(1))).containsOnlyKeys(successor);
 
-        writer.inUse().stream()
-                .filter(pinged -> !pinged.equals(successor))
-                .forEach(pinged -> pinged.heard(Sequencing.NONE));
+        writer.nextHome().heard(Sequencing.NONE);
         assertThat(ask(writer, 3, Duration.ofSeconds(1))).hasSize(1).doesNotContainKey(successor);
     }
 
@@ -139,15 +135,28 @@ class EndpointsTest {
     }
 
     @Test
-    void onlyAClientInUseWatchesItsHome() {
-        assertThat(endpoints.inUse()).isEmpty();
+    void aQuietClientMakesItsHomeAwayFromTheSequencerAndABusyOneStillUsesIt() {
+        Endpoint sequencer = endpoints.next(Set.of());
+        sequencer.heard(new Sequencing(50, 50));
 
-        Endpoint home = endpoints.next(Set.of());
+        endpoints.nextHome();
+        endpoints.all().stream().filter(other -> !other.equals(sequencer)).forEach(other -> other.heard(Sequencing.NONE));
+
+        assertThat(ask(endpoints, 3, Duration.ofSeconds(1))).hasSize(1).doesNotContainKey(sequencer);
+        assertThat(ask(endpoints, 1000, Duration.ofMillis(1))).containsKey(sequencer);
+    }
+
+    @Test
+    void onlyAClientInUseLooksForItsNextHome() {
+        nanos.addAndGet(Duration.ofMinutes(5).toNanos());
+        assertThat(endpoints.nextHome()).isNull();
+
+        endpoints.next(Set.of());
         nanos.addAndGet(Duration.ofSeconds(30).toNanos());
-        assertThat(endpoints.inUse()).containsExactly(home);
+        assertThat(endpoints.nextHome()).isNotNull();
 
         nanos.addAndGet(Duration.ofSeconds(30).toNanos());
-        assertThat(endpoints.inUse()).isEmpty();
+        assertThat(endpoints.nextHome()).isNull();
     }
 
     @Test

@@ -23,6 +23,10 @@ public final class SteppedTransport {
         endpoints.all().get(coordinator).avoid(Standing.DOWN, Duration.ZERO);
     }
 
+    public boolean isDown(int coordinator) {
+        return endpoints.all().get(coordinator).standing() == Standing.DOWN;
+    }
+
     public int coordinators() {
         return endpoints.all().size();
     }
@@ -31,9 +35,9 @@ public final class SteppedTransport {
         nanos.addAndGet(time.toNanos());
     }
 
-    /** Lets a second pass, and waits until the client has heard from each coordinator that has one of its requests. */
-    public void passOneSecond() throws InterruptedException {
-        long now = nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+    /** Lets time pass, and waits until the client has heard from each coordinator that has one of its requests. */
+    public void passUntilHeard(Duration time) throws InterruptedException {
+        long now = nanos.addAndGet(time.toNanos());
         while (endpoints.all().stream().anyMatch(each -> each.hasCallers() && each.lastHeardNanos() < now)) {
             Thread.sleep(1);
         }

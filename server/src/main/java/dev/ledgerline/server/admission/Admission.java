@@ -116,6 +116,11 @@ public record Admission(
         return lanes().stream().mapToInt(Lane::places).sum();
     }
 
+    /** Whether clients' small requests are being refused early. */
+    public boolean isShedding() {
+        return reads.isShedding() || commits.isShedding();
+    }
+
     /** To be called a few times a second. */
     public void enforceDeadlines() {
         lanes().forEach(Lane::enforceDeadlines);

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each client's requests are served in order, unless the lane is {@linkplain OverloadDetector overloaded}. Then its
  * oldest would be given up while they ran, so the newest go first, and the oldest are refused early.
+ *
+ * <p>Writes that go on without their places hold new ones of their kind back, through a {@link WriteWindow}.
  */
 public final class Lane {
     /** One table alone gets seven eighths of the places. */
@@ -47,6 +49,7 @@ public final class Lane {
     private final Map<String, Integer> takenByTable = new HashMap<>();
     private final Map<Kind, Integer> takenByKind = new HashMap<>();
     private final Map<Kind, Long> provedQuickNanos = new HashMap<>();
+    private final Map<Kind, WriteWindow> windows = new HashMap<>();
     private long shedsFromNanos;
 
     /** How many may wait, and for how long. */
@@ -128,7 +131,7 @@ public final class Lane {
         shedsFromNanos = nanoClock.getAsLong() + period.toNanos();
     }
 
-    private boolean isShedding() {
+    synchronized boolean isShedding() {
         return overload.isOverloaded() && nanoClock.getAsLong() - shedsFromNanos >= 0;
     }
 
@@ -156,7 +159,15 @@ public final class Lane {
     /** A place, if one is free at once. */
     public synchronized @Nullable Place tryEnter(Caller caller) {
         // Nobody is overtaken: whoever waits while a place is free is held back by a limit of its own.
-        return hasRoomFor(caller) ? take(caller) : null;
+        return mayBegin(caller) ? take(caller) : null;
+    }
+
+    /** Counts a write as under way until the result is told how long the store took over its slot. */
+    public synchronized Consumer<Duration> beginWrite(Caller caller) {
+        long now = nanoClock.getAsLong();
+        WriteWindow window = windows.computeIfAbsent(Kind.of(caller), kind -> new WriteWindow(now));
+        WriteWindow.Write write = window.begin(now);
+        return slotTime -> admitAfter(() -> window.end(write, slotTime, nanoClock.getAsLong()), false);
     }
 
     /** Hands a place to {@code admitted}, now or later, or refuses the caller. {@code admitted} must not block. */
@@ -177,7 +188,7 @@ public final class Lane {
         Waiter shed = null;
         int stillWaiting = 0;
         synchronized (this) {
-            place = tryEnter(caller);
+            place = queue.equals(returning) && hasRoomFor(caller) ? take(caller) : tryEnter(caller);
             if (place == null) {
                 queue.add(
                         caller.table(),
@@ -205,8 +216,9 @@ public final class Lane {
         List<Waiter> overdue;
         List<Waiter> overdueReturns;
         int wanted;
+        admitAfter(() -> overload.review(now), false);
         synchronized (this) {
-            overload.review(now);
+            windows.values().removeIf(window -> window.isIdle(now));
             limit = isShedding() ? inOverload.maxWait : maxWait;
             overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > limit.toNanos());
             noteLost(overdue.size());
@@ -254,6 +266,18 @@ public final class Lane {
                 + "' lane. Nothing was written. Try again, or use another coordinator."));
     }
 
+    private boolean mayBegin(Caller caller) {
+        return hasRoomFor(caller) && (windows.isEmpty() || !isHeldBack(Kind.of(caller)));
+    }
+
+    private boolean isHeldBack(Kind kind) {
+        WriteWindow window = windows.get(kind);
+        long now = nanoClock.getAsLong();
+        return window != null
+                && (overload.isOverloaded() || window.isLate(now))
+                && window.isFull(takenByKind.getOrDefault(kind, 0), now);
+    }
+
     private boolean hasRoomFor(Caller caller) {
         int free = places - taken.size();
         if (hasRoomForGuest()) {
@@ -281,22 +305,26 @@ public final class Lane {
         return place;
     }
 
-    private void leave(Place place) {
+    private void vacate(Place place) {
+        if (!taken.remove(place)) {
+            return;
+        }
+        takenByTable.computeIfPresent(place.kind.table, (table, count) -> count == 1 ? null : count - 1);
+        long now = nanoClock.getAsLong();
+        if (takenByKind.computeIfPresent(place.kind, (kind, count) -> count == 1 ? null : count - 1) == null) {
+            provedQuickNanos.remove(place.kind);
+        } else if (now - place.sinceNanos < QUICK_NANOS) {
+            provedQuickNanos.put(place.kind, now);
+        }
+    }
+
+    /** Makes a change under the lock, and gives places to all for whom there is room then. */
+    private void admitAfter(Runnable change, boolean newestFirst) {
         List<Runnable> admissions = new ArrayList<>();
         synchronized (this) {
-            if (!taken.remove(place)) {
-                return;
-            }
-            takenByTable.computeIfPresent(place.kind.table, (table, count) -> count == 1 ? null : count - 1);
-            long now = nanoClock.getAsLong();
-            if (takenByKind.computeIfPresent(place.kind, (kind, count) -> count == 1 ? null : count - 1) == null) {
-                provedQuickNanos.remove(place.kind);
-            } else if (now - place.sinceNanos < QUICK_NANOS) {
-                provedQuickNanos.put(place.kind, now);
-            }
+            change.run();
             while (taken.size() < places || hasRoomForGuest()) {
-                // Stalled clients come in crowds, and each would cost all behind it the grace period again.
-                Waiter next = poll(place.wasCutOff || overload.isOverloaded());
+                Waiter next = poll(newestFirst || overload.isOverloaded());
                 if (next == null) {
                     break;
                 }
@@ -311,7 +339,7 @@ public final class Lane {
     private @Nullable Waiter poll(boolean newest) {
         Waiter next = returning.poll(waiter -> hasRoomFor(waiter.caller), false);
         if (next == null) {
-            next = waiting.poll(waiter -> hasRoomFor(waiter.caller), newest);
+            next = waiting.poll(waiter -> mayBegin(waiter.caller), newest);
             if (next != null) {
                 overload.noteAdmitted();
             }
@@ -333,7 +361,8 @@ public final class Lane {
 
         @Override
         public void close() {
-            leave(this);
+            // Stalled clients come in crowds, and each would cost all behind it the grace period again.
+            admitAfter(() -> vacate(this), wasCutOff);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.server.http;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MemberList;
 import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.core.runtime.Phase;
@@ -306,6 +307,9 @@ public final class Exchange implements Caller {
         response.setStatus(status);
         setHeader(ServerTiming.HEADER, trace.timing().toHeader());
         setHeader(TimeHeaders.TIME, System.currentTimeMillis());
+        if (traffic.isShedding()) {
+            setHeader(MemberList.OVERLOADED_HEADER, true);
+        }
         if (!failed) {
             beforeSuccess.run();
         }

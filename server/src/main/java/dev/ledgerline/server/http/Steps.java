@@ -194,6 +194,14 @@ public final class Steps {
                 });
     }
 
+    /** Like {@link #await}, for a client's write. Too many of those under way keep new ones waiting in {@code lane}. */
+    public <T> void awaitHoldingOthersBack(Pending<T> write, int bodyBytes, Lane lane, Consumer<T> then) {
+        Consumer<Duration> end = lane.beginWrite(exchange);
+        exchange.own(() ->
+                end.accept(Duration.ofNanos(exchange.trace().nanosByPhase().getOrDefault(Phase.WRITE, 0L))));
+        await(write, bodyBytes, lane, then);
+    }
+
     private boolean hasMemoryToWait(int bodyBytes) {
         if (!isChargedForWaiting) {
             BufferBudget.Account memory =

@@ -16,6 +16,7 @@ final class Traffic {
     private final Observer observer;
     private final Set<Exchange> exchanges = ConcurrentHashMap.newKeySet();
     private final Set<String> damagedPaths = ConcurrentHashMap.newKeySet();
+    private volatile boolean isShedding;
 
     Traffic(Admission admission, Executor threads, Observer observer) {
         this.admission = admission;
@@ -40,6 +41,11 @@ final class Traffic {
         return damagedPaths;
     }
 
+    /** As of a moment ago, so that no probe waits for a lane's lock. */
+    boolean isShedding() {
+        return isShedding;
+    }
+
     void add(Exchange exchange) {
         exchanges.add(exchange);
     }
@@ -59,6 +65,7 @@ final class Traffic {
 
     void enforceDeadlines() {
         admission.enforceDeadlines();
+        isShedding = admission.isShedding();
         for (Exchange exchange : exchanges) {
             if (exchange.stalledNanos() > MAX_STALL.toNanos()) {
                 exchange.cutOff();

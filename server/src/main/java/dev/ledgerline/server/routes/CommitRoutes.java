@@ -57,7 +57,7 @@ record CommitRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                             last -> exchange.sendJson(200, upload.commit(last.bytes(), last.length())));
                 },
                 (table, body) -> exchange.steps()
-                        .await(
+                        .awaitHoldingOthersBack(
                                 table.beginCommit(body.bytes(), body.length(), options),
                                 body.length(),
                                 lanes.commits(),

@@ -7,10 +7,13 @@ import dev.ledgerline.api.LedgerlineException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LaneTest {
     private static final Duration FOR_EVER = Duration.ofDays(1);
@@ -19,6 +22,7 @@ class LaneTest {
     private final List<String> refused = new ArrayList<>();
     private final List<String> cutOff = new ArrayList<>();
     private final Deque<Lane.Place> places = new ArrayDeque<>();
+    private final Deque<Consumer<Duration>> writes = new ArrayDeque<>();
     private long nowNanos;
 
     @Test
@@ -220,6 +224,56 @@ class LaneTest {
     }
 
     @Test
+    void aBurstOfWritesBeginsWholeButWritesThatAreLateHoldBackNewOnesOfTheirTable() {
+        Lane lane = shedding(1000);
+        write(lane, "a", 100);
+        assertThat(writes).hasSize(100);
+
+        pass(lane, WriteWindow.QUEUEING);
+        write(lane, "a", 10);
+        write(lane, "b", 1);
+        lane.reenter(new Fake("a x begun", Duration.ZERO), admit("a x begun"));
+        leaveAll();
+        assertThat(admitted).containsExactly("a x begun");
+        assertThat(writes).hasSize(101);
+
+        for (int i = 0; i < 100; i++) {
+            writes.remove().accept(Duration.ZERO);
+        }
+        assertThat(lane.waiting()).isZero();
+    }
+
+    /** The sequencer takes them in order, at its pace, and the store then takes its time. Three times as many are due. */
+    @ParameterizedTest
+    @CsvSource({"100, 100", "2000, 100", "2000, 0", "500, 1000"})
+    void anOverloadKeepsTheSequencerBusyAndItsQueueShort(int perSecond, int slotMillis) {
+        record Begun(long sinceMillis, long endMillis, Consumer<Duration> end) {}
+        Lane lane = shedding(100_000);
+        Deque<Begun> begun = new ArrayDeque<>();
+        List<Long> lastMillis = new ArrayList<>();
+        double freeMillis = 0;
+        for (long now = 0; now < 30_000; now += 10) {
+            nowNanos = Duration.ofMillis(now).toNanos();
+            lane.enforceDeadlines();
+            write(lane, "a", 3 * perSecond / 100);
+            while (!begun.isEmpty() && begun.element().endMillis() <= now) {
+                Begun done = begun.remove();
+                done.end().accept(Duration.ofMillis(slotMillis));
+                if (now >= 20_000) {
+                    lastMillis.add(now - done.sinceMillis());
+                }
+            }
+            while (!writes.isEmpty()) {
+                freeMillis = Math.max(freeMillis, now) + 1000.0 / perSecond;
+                begun.add(new Begun(now, (long) freeMillis + slotMillis, writes.remove()));
+            }
+        }
+
+        assertThat(lastMillis).hasSizeGreaterThan(perSecond * 10 * 98 / 100);
+        assertThat(Collections.max(lastMillis)).isLessThan(500 + 2L * slotMillis);
+    }
+
+    @Test
     void theLongestStalledClientIsCutOffOnlyWhenAnotherWaits() {
         Lane lane = new Lane("test", 3, 100, FOR_EVER);
         lane.enter(new Fake("a brief 0", Duration.ofSeconds(1)), places::add);
@@ -286,6 +340,17 @@ class LaneTest {
     private void enter(Lane lane, String... requests) {
         for (String request : requests) {
             lane.enter(new Fake(request, Duration.ZERO), admit(request));
+        }
+    }
+
+    /** Each gives its place up as soon as it has begun. */
+    private void write(Lane lane, String table, int count) {
+        for (int i = 0; i < count; i++) {
+            Fake caller = new Fake(table + " x " + i, Duration.ZERO);
+            lane.enter(caller, place -> {
+                writes.add(lane.beginWrite(caller));
+                place.close();
+            });
         }
     }
 
