@@ -2,7 +2,6 @@ package dev.ledgerline.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.IoScheduler.Kind;
 import dev.ledgerline.core.io.NoAnswerException;
@@ -151,7 +150,6 @@ class IoSchedulingTest {
 
     /** With the connections of a small process. Each table checks its log eight times a second, as one commit does. */
     @Test
-    @KnownBug(value = "repeated-checks-fed-an-overload", failsWith = "the wait for a connection")
     void aHundredTablesFindConnectionsSoonAfterTheirStoreHasHung() {
         IoScheduler small = new IoScheduler(platform, 48);
         double backMillis = nowMillis() + 10_000;

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A store may hang for some tables only. So a table's log holds at most a multiple of what is free, tables whose logs
  * are silent stay out of the top of the range, and the classes of the other tables divide what those leave. The last
- * place is for calls outside all tables, which tell whether the store as a whole is lost. Thread-safe.
+ * place is for calls outside all tables, which tell whether the store as a whole is lost.
+ *
+ * <p>While it is, the logs' calls pile up, and few of them are still wanted when it comes back. So one that came
+ * while no call at all was answered, and has waited a second, goes behind the others. Thread-safe.
  */
 final class Connections {
     private static final int LOG_CALLS_PER_FREE = 2;
@@ -28,6 +31,7 @@ final class Connections {
     private static final long DOUBT_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SHORTAGE_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** The calls of one table. It is kept while any is in flight or waiting. */
@@ -55,7 +59,9 @@ final class Connections {
         private final IoClass ioClass;
         private final long arrival = arrivals++;
         private final Semaphore granted = new Semaphore(0);
+        private final long sinceNanos = platform.nanoTime();
         private boolean isHeld;
+        private boolean isLeftOver;
 
         private Place(String table, IoClass ioClass) {
             this.share = shares.computeIfAbsent(table, Share::new);
@@ -68,6 +74,9 @@ final class Connections {
             synchronized (Connections.this) {
                 if (isHeld) {
                     vacate();
+                    if (answered) {
+                        noteAnswer(platform.nanoTime());
+                    }
                     if (ioClass == IoClass.LOG && answered) {
                         share.unansweredSinceNanos = share.heldByLog == 0 ? null : platform.nanoTime();
                     }
@@ -99,6 +108,13 @@ final class Connections {
             return platform.acquire(granted, ioClass.deadline()) || (!withdraw(this) && granted.tryAcquire());
         }
 
+        private boolean hasBecomeLeftOver(long nowNanos) {
+            return ioClass == IoClass.LOG
+                    && !isLeftOver
+                    && sinceNanos - outageUntilNanos < 0
+                    && nowNanos - sinceNanos > OUTAGE_NANOS;
+        }
+
         private void vacate() {
             isHeld = false;
             inFlight--;
@@ -112,16 +128,19 @@ final class Connections {
     private final int most;
     private final Map<String, Share> shares = new HashMap<>();
     private final NavigableSet<Place> waiting = new TreeSet<>(
-            Comparator.<Place, IoClass>comparing(place -> place.ioClass).thenComparingLong(place -> place.arrival));
+            Comparator.<Place, IoClass>comparing(place -> place.ioClass).thenComparing(place -> place.isLeftOver).thenComparingLong(place -> place.arrival));
     private int inFlight;
     private int heldByForeground;
     private long arrivals;
+    private long unansweredSinceNanos;
+    private long outageUntilNanos;
     private volatile long shortUntilNanos;
 
     Connections(Platform platform, int most) {
         this.platform = platform;
         this.most = most;
         this.shortUntilNanos = platform.nanoTime();
+        this.outageUntilNanos = platform.nanoTime();
     }
 
     /** Whether a call of a log has had to queue in the last few seconds. */
@@ -164,6 +183,9 @@ final class Connections {
     }
 
     private synchronized Place ask(String table, IoClass ioClass) {
+        if (shares.isEmpty()) {
+            unansweredSinceNanos = platform.nanoTime();
+        }
         Place place = new Place(table, ioClass);
         waiting.add(place);
         grant();
@@ -190,6 +212,7 @@ final class Connections {
             return;
         }
         long now = platform.nanoTime();
+        putLeftOversLast(now);
         grantForegroundsQuarter(now);
         int heldBySilent = 0;
         for (Share share : shares.values()) {
@@ -199,11 +222,33 @@ final class Connections {
             Place place = each.next();
             Share share = place.share;
             long silentNanos = share.silentNanos(now);
-            if (inFlight < (silentNanos > DOUBT_NANOS ? limitWhileSilent(place) : limitOf(place, heldBySilent))) {
+            int limit = silentNanos > DOUBT_NANOS ? limitWhileSilent(place) : limitOf(place, heldBySilent);
+            // Tables that have recovered must leave room for the others to find out that they have too.
+            if (inFlight < (place.isLeftOver ? Math.min(limit, most * 6 / 8) : limit)) {
                 each.remove();
                 heldBySilent += silentNanos > SILENCE_NANOS ? 1 : 0;
                 give(place, now);
             }
+        }
+    }
+
+    private void noteAnswer(long nowNanos) {
+        noteAnyOutage(nowNanos);
+        unansweredSinceNanos = nowNanos;
+    }
+
+    private void noteAnyOutage(long nowNanos) {
+        if (nowNanos - unansweredSinceNanos > OUTAGE_NANOS) {
+            outageUntilNanos = nowNanos;
+        }
+    }
+
+    private void putLeftOversLast(long nowNanos) {
+        noteAnyOutage(nowNanos);
+        for (Place first = waiting.first(); first.hasBecomeLeftOver(nowNanos); first = waiting.first()) {
+            waiting.remove(first);
+            first.isLeftOver = true;
+            waiting.add(first);
         }
     }
 
