@@ -63,7 +63,8 @@ class OverloadTest extends Fakes {
         };
         List<FakeCoordinator> both = List.of(coordinator(holdsTheFirst), coordinator(holdsTheFirst));
         both.forEach(fake -> fake.health = overloaded(fake.health));
-        SteppedTransport time = new SteppedTransport(both.get(0).url() + "," + both.get(1).url());
+        SteppedTransport time =
+                new SteppedTransport(both.get(0).url() + "," + both.get(1).url());
         try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
             CompletableFuture<Long> commit = CompletableFuture.supplyAsync(
                     () -> client.table("t").withId("first").commit(ONE_FILE));

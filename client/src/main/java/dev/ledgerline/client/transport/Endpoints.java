@@ -201,7 +201,8 @@ final class Endpoints {
     }
 
     private int alive() {
-        return (int) all.stream().filter(each -> each.standing() != Standing.DOWN).count();
+        return (int)
+                all.stream().filter(each -> each.standing() != Standing.DOWN).count();
     }
 
     /** Each of several equals is as likely, so that the neighbour of a bad one does not get a double share. */

@@ -216,7 +216,8 @@ final class Watchdog implements AutoCloseable {
             return race.hedging().trySpend();
         }
         boolean isKnownToHelp = first.endpoint().standing() != Standing.TRUSTED && other.standing() == Standing.TRUSTED;
-        // While a table changes hands, all its requests are slow and use the budget up. Those at a silent one need it most.
+        // While a table changes hands, all its requests are slow and use the budget up. Those at a silent one need it
+        // most.
         return isKnownToHelp || isSilent || race.hedging().tryPay(other.nowNanos() - first.startedNanos());
     }
 

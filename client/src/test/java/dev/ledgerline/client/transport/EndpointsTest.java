@@ -140,7 +140,9 @@ class EndpointsTest {
         sequencer.heard(new Sequencing(50, 50));
 
         endpoints.nextHome();
-        endpoints.all().stream().filter(other -> !other.equals(sequencer)).forEach(other -> other.heard(Sequencing.NONE));
+        endpoints.all().stream()
+                .filter(other -> !other.equals(sequencer))
+                .forEach(other -> other.heard(Sequencing.NONE));
 
         assertThat(ask(endpoints, 3, Duration.ofSeconds(1))).hasSize(1).doesNotContainKey(sequencer);
         assertThat(ask(endpoints, 1000, Duration.ofMillis(1))).containsKey(sequencer);

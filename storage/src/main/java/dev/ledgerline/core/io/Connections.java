@@ -127,8 +127,10 @@ final class Connections {
     private final Platform platform;
     private final int most;
     private final Map<String, Share> shares = new HashMap<>();
-    private final NavigableSet<Place> waiting = new TreeSet<>(
-            Comparator.<Place, IoClass>comparing(place -> place.ioClass).thenComparing(place -> place.isLeftOver).thenComparingLong(place -> place.arrival));
+    private final NavigableSet<Place> waiting =
+            new TreeSet<>(Comparator.<Place, IoClass>comparing(place -> place.ioClass)
+                    .thenComparing(place -> place.isLeftOver)
+                    .thenComparingLong(place -> place.arrival));
     private int inFlight;
     private int heldByForeground;
     private long arrivals;

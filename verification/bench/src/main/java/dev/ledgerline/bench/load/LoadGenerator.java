@@ -45,7 +45,9 @@ public final class LoadGenerator {
                             : null;
             session.startAt(reading.nanoTimeAt(start));
             Stream.of(
-                            fleet.amongWriters().map(new Writers(session, threads)::jobs).orElse(List.of()),
+                            fleet.amongWriters()
+                                    .map(new Writers(session, threads)::jobs)
+                                    .orElse(List.of()),
                             fleet.amongAnalysts()
                                     .map(shard -> new Analysts(session, shard, threads).jobs())
                                     .orElse(List.of()),

@@ -1,11 +1,11 @@
 package dev.ledgerline.bench.load;
 
+import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.model.Hashes;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.bench.Threads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
