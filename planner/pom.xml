@@ -15,11 +15,6 @@
       <artifactId>ledgerline-format</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>com.github.jsqlparser</groupId>
-      <artifactId>jsqlparser</artifactId>
-      <version>5.4</version>
-    </dependency>
     <!-- Only the message definitions: plans are written from the heap, with no Arrow allocator. -->
     <dependency>
       <groupId>org.apache.arrow</groupId>

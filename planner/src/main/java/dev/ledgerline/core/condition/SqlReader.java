@@ -1,41 +1,27 @@
 package dev.ledgerline.core.condition;
 
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.condition.Expression.Constant;
 import dev.ledgerline.core.condition.Expression.Literal;
 import dev.ledgerline.core.condition.Expression.Operator;
-import java.io.IOException;
-import java.util.ArrayDeque;
+import dev.ledgerline.core.condition.SqlOperands.Column;
+import dev.ledgerline.core.condition.SqlOperands.KeySet;
+import dev.ledgerline.core.condition.SqlOperands.Operand;
+import dev.ledgerline.core.condition.SqlOperands.Term;
+import dev.ledgerline.core.condition.SqlTokens.Kind;
+import dev.ledgerline.core.condition.SqlTokens.Token;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import net.sf.jsqlparser.expression.BinaryExpression;
-import net.sf.jsqlparser.expression.Function;
-import net.sf.jsqlparser.expression.NotExpression;
-import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
-import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
-import net.sf.jsqlparser.expression.operators.relational.Between;
-import net.sf.jsqlparser.expression.operators.relational.InExpression;
-import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
-import net.sf.jsqlparser.expression.operators.relational.IsDistinctExpression;
-import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
-import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
-import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
-import net.sf.jsqlparser.parser.CCJSqlParser;
-import net.sf.jsqlparser.parser.CCJSqlParserConstants;
-import net.sf.jsqlparser.parser.ParseException;
-import net.sf.jsqlparser.parser.Provider;
-import net.sf.jsqlparser.parser.StringProvider;
-import net.sf.jsqlparser.parser.Token;
-import net.sf.jsqlparser.parser.TokenMgrException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Parses SQL with JSqlParser, and copies the part of its syntax that a condition may use into an expression. */
+/** Reads the grammar of docs/conditions.md by recursive descent. The journal says why no library does: reading-sql.md. */
 final class SqlReader {
-    static {
-        LexerTables.shareEqualOnes();
-    }
-
+    private static final Set<String> OR = Set.of("or");
+    private static final Set<String> AND = Set.of("and", "&&");
+    private static final Set<String> NOT = Set.of("not", "!");
     private static final Map<String, Operator> OPERATORS = Map.of(
             "=", Operator.EQUAL,
             "<>", Operator.NOT_EQUAL,
@@ -46,162 +32,103 @@ final class SqlReader {
             ">=", Operator.GREATER_OR_EQUAL);
 
     private final SqlTokens tokens;
+    private final SqlOperands operands;
+    private int listValues;
+    private int tokensInLists;
 
-    private SqlReader(SqlTokens tokens) {
-        this.tokens = tokens;
+    private SqlReader(String sql) {
+        this.tokens = new SqlTokens(sql);
+        this.operands = new SqlOperands(tokens, this::disjunction);
     }
 
     static Expression read(String sql) {
-        SqlTokens.requireAtMost(Condition.MAX_LENGTH, sql.length(), "characters");
-        CCJSqlParser parser = parserOf(SqlTokens.disguise(sql)).withAllowComplexParsing(false);
-        SqlTokens tokens = new SqlTokens(parser);
-        try {
-            tokens.prepare();
-            Object tree = parser.Expression();
-            if (parser.getToken(1).kind != CCJSqlParserConstants.EOF) {
-                throw unexpected(parser.getToken(1));
-            }
-            return new SqlReader(tokens).condition(tree);
-        } catch (ParseException e) {
-            throw unexpected(parser.getToken(1));
-        } catch (TokenMgrException e) {
-            throw LedgerlineException.badRequest(
-                    "The condition is not valid SQL: it has an unclosed quote or a stray character. Check its quotes.");
-        } catch (StackOverflowError e) {
-            // Chains of signs, casts or arithmetic nest without parentheses. None is part of a valid condition.
-            throw LedgerlineException.tooLarge("The condition is nested too deeply. Simplify it.");
+        SqlReader reader = new SqlReader(sql);
+        Operand whole = reader.disjunction();
+        if (reader.tokens.peek().kind() != Kind.END) {
+            throw reader.tokens.unexpected();
         }
+        return whole.condition();
     }
 
-    /** Left to itself, the tokeniser fills in a stack trace each time that it meets the end. */
-    private static CCJSqlParser parserOf(String text) {
-        Provider source = new StringProvider(text) {
-            @Override
-            public int read(char[] into, int at, int length) throws IOException {
-                int count = super.read(into, at, length);
-                if (count < 0) {
-                    throw new EndOfText();
-                }
-                return count;
-            }
-        };
-        return new CCJSqlParser(source);
+    private Operand disjunction() {
+        return chain(OR, () -> chain(AND, this::negation, Expression.And::new), Expression.Or::new);
     }
 
-    private static final class EndOfText extends IOException {
-        private static final long serialVersionUID = 1;
-
-        @Override
-        public synchronized Throwable fillInStackTrace() {
-            return this;
+    private Operand chain(Set<String> joints, Supplier<Operand> link, Function<List<Expression>, Expression> join) {
+        Operand first = link.get();
+        if (!tokens.peek().isAnyOf(joints)) {
+            return first;
         }
-    }
-
-    static LedgerlineException unsupported(Object syntax) {
-        return LedgerlineException.badRequest(
-                "A condition cannot use " + Literals.shorten(SqlTokens.reveal(syntax.toString()))
-                        + ". Compare a column with literals by =, <>, <, <=, >, >=, BETWEEN, IN, IS NULL or LIKE 'prefix%',"
-                        + " and join such terms with AND, OR and NOT.");
-    }
-
-    private static LedgerlineException unexpected(Token token) {
-        String cause = token.kind == CCJSqlParserConstants.EOF
-                ? "it ends too early"
-                : "it cannot be read from " + Literals.shorten(SqlTokens.reveal(token.image)) + " on (line "
-                        + token.beginLine + ", column " + token.beginColumn + ")";
-        return LedgerlineException.badRequest("The condition is not valid SQL: " + cause
-                + ". Write it like a WHERE clause, with reserved words as names in double quotes.");
-    }
-
-    private Expression condition(Object syntax) {
-        Object node = SqlOperands.unwrap(syntax);
-        if (node instanceof AndExpression) {
-            return new Expression.And(chain(node));
-        } else if (node instanceof OrExpression) {
-            return new Expression.Or(chain(node));
-        } else if (node instanceof NotExpression not) {
-            return new Expression.Not(condition(not.getExpression()));
-        } else if (node instanceof InExpression in) {
-            return negatedIf(in.isNot(), in(in));
-        } else if (node instanceof Between between && !between.isUsingSymmetric()) {
-            return negatedIf(between.isNot(), between(between));
-        } else if (node instanceof IsNullExpression isNull) {
-            Expression term = new Expression.IsNull(SqlOperands.column(isNull.getLeftExpression()));
-            return negatedIf(isNull.isNot() || isNull.isUseNotNull(), term);
-        } else if (node instanceof IsBooleanExpression is) {
-            return negatedIf(is.isNot(), isSame(is.getLeftExpression(), new Literal(is.isTrue())));
-        } else if (node instanceof IsDistinctExpression is) {
-            return negatedIf(!is.isNot(), isSame(is.getLeftExpression(), SqlOperands.literal(is.getRightExpression())));
-        } else if (node instanceof LikeExpression like) {
-            return negatedIf(like.isNot(), like(like));
-        } else if (node instanceof BinaryExpression binary) {
-            Operator operator = OPERATORS.get(binary.getStringExpression());
-            if (operator == null) {
-                throw unsupported(binary.getStringExpression());
-            }
-            return comparison(binary.getLeftExpression(), operator, binary.getRightExpression());
-        } else if (SqlOperands.isColumn(node)) {
-            return new Expression.Comparison(SqlOperands.column(node), Operator.EQUAL, new Literal(true));
+        List<Expression> links = new ArrayList<>(List.of(first.condition()));
+        while (tokens.peek().isAnyOf(joints)) {
+            tokens.take();
+            links.add(link.get().condition());
         }
-        return SqlOperands.compare(SqlOperands.literal(node), Operator.EQUAL, new Literal(true));
+        return new Term(join.apply(links));
     }
 
-    /** The operands of a chain of one operator. JSqlParser nests them to the left, far too deep for recursion. */
-    private List<Expression> chain(Object last) {
-        Deque<Object> operands = new ArrayDeque<>();
-        Object node = last;
-        while (node.getClass() == last.getClass()) {
-            operands.push(((BinaryExpression) node).getRightExpression());
-            node = ((BinaryExpression) node).getLeftExpression();
+    private Operand negation() {
+        int negations = 0;
+        for (; tokens.peek().isAnyOf(NOT); negations++) {
+            tokens.take();
         }
-        operands.push(node);
-        List<Expression> conditions = new ArrayList<>();
-        for (Object operand : operands) {
-            conditions.add(condition(operand));
-        }
-        return conditions;
+        Operand term = term();
+        SqlTokens.requireAtMost(
+                Condition.MAX_TOKENS, tokens.taken() - tokensInLists, "words, values and signs outside IN lists");
+        return negations == 0 ? term : new Term(negatedIf(negations % 2 == 1, term.condition()));
     }
 
-    private static Expression comparison(Object left, Operator operator, Object right) {
-        if (SqlOperands.isColumn(left)) {
-            return new Expression.Comparison(SqlOperands.column(left), operator, SqlOperands.literal(right));
-        } else if (SqlOperands.isColumn(right)) {
+    private Operand term() {
+        Operand subject = operands.next();
+        if (tokens.peek().isAnyOf(OPERATORS.keySet())) {
+            Operator operator = Objects.requireNonNull(OPERATORS.get(tokens.take().text()));
+            return new Term(comparison(subject, operator, operands.next()));
+        } else if (tokens.takeIf("is")) {
+            return new Term(is(subject.column()));
+        } else if (tokens.takeIf("notnull")) {
+            return new Term(new Expression.Not(new Expression.IsNull(subject.column())));
+        }
+        boolean isNegated = tokens.takeIf("not");
+        Expression test;
+        if (tokens.takeIf("in")) {
+            test = in(subject.column());
+        } else if (tokens.takeIf("between")) {
+            test = between(subject);
+        } else if (tokens.peek().is("like")) {
+            test = like(subject.column());
+        } else if (tokens.takeIf("isnull")) {
+            test = new Expression.IsNull(subject.column());
+        } else if (isNegated) {
+            throw tokens.unexpected();
+        } else {
+            return subject;
+        }
+        return new Term(negatedIf(isNegated, test));
+    }
+
+    private static Expression comparison(Operand left, Operator operator, Operand right) {
+        if (left instanceof Column) {
+            return new Expression.Comparison(left.column(), operator, right.literal());
+        } else if (right instanceof Column) {
             return comparison(right, operator.mirrored(), left);
         }
-        return SqlOperands.compare(SqlOperands.literal(left), operator, SqlOperands.literal(right));
+        return SqlOperands.compare(left.literal(), operator, right.literal());
     }
 
-    private static Expression between(Between between) {
-        Object subject = between.getLeftExpression();
-        return new Expression.And(List.of(
-                comparison(subject, Operator.GREATER_OR_EQUAL, between.getBetweenExpressionStart()),
-                comparison(subject, Operator.LESS_OR_EQUAL, between.getBetweenExpressionEnd())));
-    }
-
-    private Expression in(InExpression in) {
-        List<String> column = SqlOperands.column(in.getLeftExpression());
-        if (SqlOperands.unwrap(in.getRightExpression()) instanceof Function call
-                && in.getRightExpression() instanceof ParenthesedExpressionList
-                && "KEY_SET".equalsIgnoreCase(call.getName())) {
-            if (call.getParameters() != null
-                    && call.getParameters().size() == 1
-                    && SqlOperands.literal(call.getParameters().get(0)).value() instanceof String id
-                    && tokens.nextTakenValues().isEmpty()) {
-                return new Expression.InKeySet(column, id);
-            }
-            throw LedgerlineException.badRequest("A key set is used like this: x IN (KEY_SET('its id')).");
+    private Expression is(List<String> column) {
+        boolean isNegated = tokens.takeIf("not");
+        if (tokens.takeIf("distinct")) {
+            tokens.require("from");
+            return negatedIf(!isNegated, isSame(column, operands.next().literal()));
+        } else if (tokens.peek().is("true") || tokens.peek().is("false")) {
+            return negatedIf(isNegated, isSame(column, new Literal(tokens.take().is("true"))));
         }
-        if (!(in.getRightExpression() instanceof ParenthesedExpressionList<?> list) || list.isEmpty()) {
-            throw unsupported("IN without a list of values");
-        }
-        List<Literal> values = new ArrayList<>(tokens.nextTakenValues());
-        list.forEach(value -> values.add(SqlOperands.literal(value)));
-        return new Expression.In(column, values);
+        tokens.require("null");
+        return negatedIf(isNegated, new Expression.IsNull(column));
     }
 
     /** Equality that is never unknown. */
-    private static Expression isSame(Object subject, Literal value) {
-        List<String> column = SqlOperands.column(subject);
+    private static Expression isSame(List<String> column, Literal value) {
         Expression isNull = new Expression.IsNull(column);
         return value.value() == null
                 ? isNull
@@ -209,22 +136,46 @@ final class SqlReader {
                         List.of(new Expression.Not(isNull), new Expression.Comparison(column, Operator.EQUAL, value)));
     }
 
-    private static Expression like(LikeExpression like) {
-        if (like.getLikeKeyWord() != LikeExpression.KeyWord.LIKE) {
-            throw unsupported(like.getLikeKeyWord());
+    private Expression between(Operand subject) {
+        if (tokens.peek().is("symmetric")) {
+            throw SqlTokens.unsupported("BETWEEN SYMMETRIC");
         }
-        List<String> column = SqlOperands.column(like.getLeftExpression());
-        Object pattern = SqlOperands.literal(like.getRightExpression()).value();
-        Object escape = like.getEscape() == null
-                ? ""
-                : SqlOperands.literal(like.getEscape()).value();
+        tokens.takeIf("asymmetric");
+        Expression from = comparison(subject, Operator.GREATER_OR_EQUAL, operands.next());
+        tokens.require("and");
+        return new Expression.And(List.of(from, comparison(subject, Operator.LESS_OR_EQUAL, operands.next())));
+    }
+
+    private Expression in(List<String> column) {
+        if (!tokens.takeIf("(") || tokens.peek().is(")")) {
+            throw SqlTokens.unsupported("IN without a list of values");
+        }
+        int takenOutside = tokens.taken() - tokensInLists;
+        List<Literal> values = new ArrayList<>();
+        do {
+            SqlTokens.requireAtMost(Condition.MAX_LIST_VALUES, ++listValues, "values in IN lists");
+            Operand value = operands.next();
+            if (value instanceof KeySet set && values.isEmpty() && tokens.takeIf(")")) {
+                return new Expression.InKeySet(column, set.id());
+            }
+            values.add(value.literal());
+            tokensInLists = tokens.taken() - takenOutside;
+        } while (tokens.takeIf(","));
+        tokens.require(")");
+        return new Expression.In(column, values);
+    }
+
+    private Expression like(List<String> column) {
+        Token like = tokens.take();
+        tokens.takeIf("binary");
+        Object pattern = operands.next().literal().value();
+        Object escape = tokens.takeIf("escape") ? operands.next().literal().value() : "";
         if (pattern == null || escape == null) {
             return Constant.NULL;
-        }
-        if (pattern instanceof String text && escape instanceof String sign && sign.length() <= 1) {
+        } else if (pattern instanceof String text && escape instanceof String sign && sign.length() <= 1) {
             return LikePattern.toExpression(column, text, sign);
         }
-        throw unsupported(like);
+        throw SqlTokens.unsupported(tokens.since(like));
     }
 
     private static Expression negatedIf(boolean negated, Expression expression) {

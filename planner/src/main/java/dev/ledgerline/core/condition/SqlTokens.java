@@ -1,185 +1,110 @@
 package dev.ledgerline.core.condition;
 
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.CLOSING_BRACKET;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_COMMA;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_IN;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_NOT;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.K_NULL;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.OPENING_BRACKET;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_CHAR_LITERAL;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_DOUBLE;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_IDENTIFIER;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_LONG;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_QUOTED_IDENTIFIER;
-
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.condition.Expression.Literal;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
-import java.util.Queue;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import net.sf.jsqlparser.parser.CCJSqlParser;
-import net.sf.jsqlparser.parser.Token;
 
-/**
- * A pass over JSqlParser's tokens before its grammar sees them. The grammar recurses, and tries dozens of productions
- * for each value; so this pass enforces the limits, and takes the plain values out of {@code IN} lists. It also marks
- * the keywords that stand for columns.
- */
+/** Steps through the words, values and signs of a condition. It also bounds their nesting, since its readers recurse. */
 final class SqlTokens {
-    // JSqlParser reads \'' as the end of a string, splits quoted names at dots and takes no line break in one. Unpaired
-    // surrogates stand in for these signs meanwhile: no text that came as UTF-8 holds one.
-    private static final String SIGNS = "\\.\n\r";
-    private static final char FIRST_STAND_IN = '\uD800';
-    private static final Pattern COMMENT_STRING_OR_NAME =
-            Pattern.compile("--[^\\n\\r]*+|/\\*.*?(?:\\*/|\\z)|'[^']*+'|(\"[^\"]*+\"|`[^`]*+`)", Pattern.DOTALL);
+    private static final Set<String> PAIRS_OF_SIGNS = Set.of("<=", ">=", "<>", "!=", "::", "&&", "||", "//", "==");
+    private static final Set<String> PUNCTUATION = Set.of("(", ")", ",", ".");
+    private static final Set<String> OTHER_OPERATORS = Set.of("ilike", "rlike", "regexp", "similar", "xor", "collate");
 
-    /** These open constructs that no condition needs, and that nest without parentheses. */
-    private static final Set<String> REFUSED = Set.of("case", "select", "[", "{", "?", ";");
-
-    /**
-     * A word between one of the first and one of the second can only be a column's name. The empty string is an end.
-     */
-    private static final Set<String> BEFORE_NAME =
-            Set.of("", "(", ".", "and", "or", "not", "=", "<>", "!=", "<", "<=", ">", ">=");
-
-    private static final Set<String> AFTER_NAME = Set.of(
-            "", ")", ".", "and", "or", "not", "in", "is", "between", "like", "=", "<>", "!=", "<", "<=", ">", ">=");
-    private static final Set<String> NEVER_NAMES = Set.of("and", "or", "not", "null", "true", "false");
-    private static final Pattern WORD = Pattern.compile("[a-z_][a-z0-9_]*");
-
-    private final CCJSqlParser parser;
-    private final Queue<List<Literal>> takenValues = new ArrayDeque<>();
-    private int listValues;
-
-    /** {@code parser} reads text that went through {@link #disguise}. */
-    SqlTokens(CCJSqlParser parser) {
-        this.parser = parser;
+    enum Kind {
+        WORD,
+        QUOTED_NAME,
+        NUMBER,
+        STRING,
+        SIGN,
+        END
     }
 
-    static String disguise(String sql) {
-        return COMMENT_STRING_OR_NAME
-                .matcher(hidden(sql, '\\'))
-                .replaceAll(part -> Matcher.quoteReplacement(
-                        part.group(1) == null ? part.group() : hidden(hidden(part.group(), '\n'), '\r')));
-    }
-
-    private static String hidden(String text, char sign) {
-        return text.replace(sign, (char) (FIRST_STAND_IN + SIGNS.indexOf(sign)));
-    }
-
-    static String reveal(String text) {
-        if (text.codePoints().noneMatch(SqlTokens::isStandIn)) {
-            return text;
+    /** @param text a word in lower case, what is between the quotes, or else as written */
+    record Token(Kind kind, String text, int start, int end) {
+        boolean is(String wordOrSign) {
+            return (kind == Kind.WORD || kind == Kind.SIGN) && text.equals(wordOrSign);
         }
-        StringBuilder plain = new StringBuilder();
-        text.codePoints().forEach(c -> plain.appendCodePoint(isStandIn(c) ? SIGNS.charAt(c - FIRST_STAND_IN) : c));
-        return plain.toString();
-    }
 
-    private static boolean isStandIn(int codePoint) {
-        return codePoint >= FIRST_STAND_IN && codePoint < FIRST_STAND_IN + SIGNS.length();
-    }
-
-    /** The text between a token's quotes, in which a doubled quote is one. */
-    static String unquote(String image) {
-        String quote = image.substring(0, 1);
-        return reveal(image.substring(1, image.length() - 1).replace(quote + quote, quote));
-    }
-
-    /** The values taken from the next {@code IN} list, in the order of the text. */
-    List<Literal> nextTakenValues() {
-        List<Literal> values = takenValues.poll();
-        return values == null ? List.of() : values;
-    }
-
-    void prepare() {
-        int depth = 0;
-        int negations = 0;
-        int count = 0;
-        String previous = "";
-        for (Token token = withoutSlashComment(parser.getToken(1)); token.kind != EOF; token = after(token)) {
-            String text = textOf(token);
-            if (isName(previous, text, token)) {
-                token.kind = S_IDENTIFIER;
-            }
-            previous = text;
-            depth += token.kind == OPENING_BRACKET ? 1 : token.kind == CLOSING_BRACKET ? -1 : 0;
-            negations = token.kind == K_NOT ? negations + 1 : 0;
-            requireAtMost(Condition.MAX_DEPTH, depth + negations, "levels of parentheses and NOT");
-            requireAtMost(Condition.MAX_TOKENS, ++count, "words, values and signs outside plain IN lists");
-            if (token.kind == K_IN && after(token).kind == OPENING_BRACKET) {
-                takenValues.add(takeValues(token.next));
-            } else if (token.kind == S_QUOTED_IDENTIFIER) {
-                token.image = hidden(token.image, '.');
-            } else if (token.kind != S_IDENTIFIER && REFUSED.contains(text)) {
-                throw SqlReader.unsupported(token.image);
-            }
+        boolean isAnyOf(Set<String> wordsOrSigns) {
+            return (kind == Kind.WORD || kind == Kind.SIGN) && wordsOrSigns.contains(text);
         }
     }
 
-    /**
-     * JSqlParser reserves the keywords of many dialects, among them common names such as {@code number} and
-     * {@code key}.
-     */
-    private boolean isName(String previous, String text, Token token) {
-        return token.kind != S_IDENTIFIER
-                && BEFORE_NAME.contains(previous)
-                && AFTER_NAME.contains(textOf(after(token)))
-                && !NEVER_NAMES.contains(text)
-                && WORD.matcher(text).matches();
+    private final String sql;
+    private Token next;
+    private int takenEnd;
+    private int taken;
+    private int depth;
+    private int negations;
+
+    SqlTokens(String sql) {
+        requireAtMost(Condition.MAX_LENGTH, sql.length(), "characters");
+        this.sql = sql;
+        this.next = tokenAt(skipBlanks(0));
     }
 
-    private static String textOf(Token token) {
-        return token.image.toLowerCase(Locale.ROOT);
+    Token peek() {
+        return next;
     }
 
-    /** Unlinks each leading number, string or null with its comma. The last value stays, so the list still parses. */
-    private List<Literal> takeValues(Token opening) {
-        List<Literal> values = new ArrayList<>();
-        while (true) {
-            requireAtMost(Condition.MAX_LIST_VALUES, ++listValues, "values in IN lists");
-            boolean negative = after(opening).image.equals("-");
-            Token value = negative ? after(opening.next) : opening.next;
-            boolean isNumber = value.kind == S_LONG || value.kind == S_DOUBLE;
-            boolean isNull = !negative && value.kind == K_NULL;
-            boolean isText = !negative && value.kind == S_CHAR_LITERAL && value.image.startsWith("'");
-            if (!(isNumber || isText || isNull)
-                    || after(value).kind != K_COMMA
-                    || after(value.next).kind == CLOSING_BRACKET) {
-                return values;
-            }
-            values.add(
-                    isNull
-                            ? new Literal(null)
-                            : new Literal(
-                                    isText
-                                            ? unquote(value.image)
-                                            : Literals.number(negative ? "-" + value.image : value.image)));
-            opening.next = value.next.next;
-        }
-    }
-
-    private Token after(Token token) {
-        if (token.next == null) {
-            token.next = withoutSlashComment(parser.token_source.getNextToken());
-        }
-        return token.next;
-    }
-
-    /** JSqlParser skips the rest of a line from {@code //} on, which other dialects read as a division. */
-    private static Token withoutSlashComment(Token token) {
-        for (Token skipped = token.specialToken; skipped != null; skipped = skipped.specialToken) {
-            if (skipped.image.startsWith("//")) {
-                throw SqlReader.unsupported("//");
-            }
-        }
+    Token take() {
+        Token token = next;
+        depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+        negations = token.is("not") ? negations + 1 : 0;
+        requireAtMost(Condition.MAX_DEPTH, depth + negations, "levels of parentheses and NOT");
+        taken++;
+        takenEnd = token.end;
+        next = tokenAt(skipBlanks(token.end));
         return token;
+    }
+
+    boolean takeIf(String wordOrSign) {
+        boolean isNext = next.is(wordOrSign);
+        if (isNext) {
+            take();
+        }
+        return isNext;
+    }
+
+    void require(String wordOrSign) {
+        if (!takeIf(wordOrSign)) {
+            throw unexpected();
+        }
+    }
+
+    /** How many tokens have been taken. */
+    int taken() {
+        return taken;
+    }
+
+    String asWritten(Token token) {
+        return sql.substring(token.start, token.end);
+    }
+
+    /** The text from {@code first} to the last token taken. */
+    String since(Token first) {
+        return sql.substring(first.start, takenEnd);
+    }
+
+    /** Says that the next token cannot stand where it does. */
+    LedgerlineException unexpected() {
+        if ((next.kind == Kind.SIGN && !next.isAnyOf(PUNCTUATION)) || next.isAnyOf(OTHER_OPERATORS)) {
+            return unsupported(asWritten(next));
+        }
+        String before = sql.substring(0, next.start);
+        String cause = next.kind == Kind.END
+                ? "it ends too early"
+                : "it cannot be read from " + Literals.shorten(asWritten(next)) + " on (line "
+                        + (1 + before.chars().filter(sign -> sign == '\n').count()) + ", column "
+                        + (next.start - before.lastIndexOf('\n')) + ")";
+        return LedgerlineException.badRequest("The condition is not valid SQL: " + cause
+                + ". Write it like a WHERE clause, with reserved words as names in double quotes.");
+    }
+
+    static LedgerlineException unsupported(String syntax) {
+        return LedgerlineException.badRequest("A condition cannot use " + Literals.shorten(syntax)
+                + ". Compare a column with literals by =, <>, <, <=, >, >=, BETWEEN, IN, IS NULL or LIKE 'prefix%',"
+                + " and join such terms with AND, OR and NOT.");
     }
 
     static void requireAtMost(int limit, int count, String what) {
@@ -190,5 +115,115 @@ final class SqlTokens {
                     limit,
                     what));
         }
+    }
+
+    private int skipBlanks(int from) {
+        int at = from;
+        while (at < sql.length()) {
+            if (Character.isWhitespace(sql.charAt(at))) {
+                at++;
+            } else if (sql.startsWith("--", at)) {
+                while (at < sql.length() && sql.charAt(at) != '\n' && sql.charAt(at) != '\r') {
+                    at++;
+                }
+            } else if (sql.startsWith("/*", at)) {
+                at = endOfComment(at);
+            } else {
+                break;
+            }
+        }
+        return at;
+    }
+
+    /** Comments nest, as in standard SQL. */
+    private int endOfComment(int start) {
+        int at = start + 2;
+        for (int open = 1; open > 0; ) {
+            if (at >= sql.length()) {
+                throw unclosed("comment");
+            }
+            int step = sql.startsWith("/*", at) ? 1 : sql.startsWith("*/", at) ? -1 : 0;
+            open += step;
+            at += step == 0 ? 1 : 2;
+        }
+        return at;
+    }
+
+    private Token tokenAt(int start) {
+        if (start == sql.length()) {
+            return new Token(Kind.END, "", start, start);
+        }
+        char first = sql.charAt(start);
+        if (first == '\'' || first == '"' || first == '`') {
+            return quotedAt(start, first);
+        }
+        int numberEnd = endOfNumber(start);
+        int wordEnd = endOfWord(start);
+        if (wordEnd > numberEnd) {
+            return new Token(Kind.WORD, sql.substring(start, wordEnd).toLowerCase(Locale.ROOT), start, wordEnd);
+        } else if (numberEnd > start) {
+            return new Token(Kind.NUMBER, sql.substring(start, numberEnd), start, numberEnd);
+        }
+        String pair = sql.substring(start, Math.min(sql.length(), start + 2));
+        String sign = PAIRS_OF_SIGNS.contains(pair) ? pair : pair.substring(0, 1);
+        return new Token(Kind.SIGN, sign, start, start + sign.length());
+    }
+
+    /** A doubled quote is one, and no other sign is special. */
+    private Token quotedAt(int start, char quote) {
+        int close = sql.indexOf(quote, start + 1);
+        while (close >= 0 && charAt(close + 1) == quote) {
+            close = sql.indexOf(quote, close + 2);
+        }
+        if (close < 0) {
+            throw unclosed("quote");
+        }
+        String single = String.valueOf(quote);
+        String text = sql.substring(start + 1, close).replace(single + single, single);
+        return new Token(quote == '\'' ? Kind.STRING : Kind.QUOTED_NAME, text, start, close + 1);
+    }
+
+    private int endOfNumber(int start) {
+        int end = endOfDigits(start);
+        if (charAt(end) == '.' && (end > start || endOfDigits(end + 1) > end + 1)) {
+            end = endOfDigits(end + 1);
+        }
+        if (end > start && (charAt(end) == 'e' || charAt(end) == 'E')) {
+            int exponent = end + (charAt(end + 1) == '+' || charAt(end + 1) == '-' ? 2 : 1);
+            end = endOfDigits(exponent) > exponent ? endOfDigits(exponent) : end;
+        }
+        return end;
+    }
+
+    private int endOfDigits(int start) {
+        int end = start;
+        while (charAt(end) >= '0' && charAt(end) <= '9') {
+            end++;
+        }
+        return end;
+    }
+
+    private int endOfWord(int start) {
+        int end = start;
+        while (isOfWord(charAt(end)) || (end > start && charAt(end) == '@')) {
+            end++;
+        }
+        return end;
+    }
+
+    private static boolean isOfWord(char sign) {
+        return sign < 0x80
+                ? Character.isLetterOrDigit(sign) || sign == '_' || sign == '$' || sign == '#'
+                : !Character.isWhitespace(sign);
+    }
+
+    /** A blank past the end. */
+    private char charAt(int at) {
+        return at < sql.length() ? sql.charAt(at) : ' ';
+    }
+
+    private static LedgerlineException unclosed(String what) {
+        return LedgerlineException.badRequest(
+                "The condition is not valid SQL: it has an unclosed " + what + ". Check its " + what + "s.");
     }
 }

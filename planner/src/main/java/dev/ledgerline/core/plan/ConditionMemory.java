@@ -18,13 +18,13 @@ final class ConditionMemory {
     /** Below this, the number of requests at work is bound enough. */
     private static final long UNCOUNTED_BYTES = 256 << 10;
 
-    /** The parser's copies of the text, and the line and column that it notes for each character. */
+    /** A value's text as a token, as a literal and as the bounds of a step. */
     private static final int PARSING_BYTES_PER_CHARACTER = 12;
 
     /** A literal, and the term that it becomes before the list's terms are joined. */
     private static final int PARSING_BYTES_PER_VALUE = 240;
 
-    /** A word with its signs and values, as tokens, as syntax and as a rule. */
+    /** A word with its signs and values, as an expression and as a rule. */
     private static final int PARSING_BYTES_PER_WORD = 900;
 
     private static final int TERM_BYTES = 120;

@@ -13,7 +13,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +56,15 @@ class ConditionTest {
             note ILIKE 'a%'            | ILIKE
             note LIKE 'a!' ESCAPE '!'  | ends in its escape
             id                         | of type long
+            id = 1 /* open             | unclosed comment
+            note = 'a' 'b'             | from 'b' on (line 1, column 12)
+            note = E'a'                | a literal of type e
+            note = X'6'                | cannot use X'6'
+            id = -'1'                  | cannot use -'1'
+            id = 1::double             | cannot use 1::double
+            (id = 1) IS TRUE           | in place of a column
+            id IN (1, KEY_SET('k'))    | A key set is used like this
+            id BETWEEN SYMMETRIC 2 AND 1 | cannot use BETWEEN SYMMETRIC
             """)
     void aBadConditionIsRefusedWithItsCause(String sql, String cause) {
         assertThatThrownBy(() -> Condition.parse(sql, TABLE))
@@ -67,15 +75,10 @@ class ConditionTest {
 
     @Test
     void aKeywordOfAnyDialectCanNameAColumnWithoutQuotes() {
-        List<String> keywords = Stream.of(CCJSqlParserConstants.tokenImage)
-                .filter(image -> image.matches("<K_[A-Z_]+>"))
-                .map(image -> image.substring("<K_".length(), image.length() - 1))
-                .filter(word -> !word.matches("AND|OR|NOT|NULL|TRUE|FALSE"))
-                .toList();
-        assertThat(keywords).contains("KEY", "CURRENT", "CASE");
+        String keywords = "in is between like escape distinct from isnull notnull symmetric binary as cast try_cast key_set"
+                + " date timestamp with double precision x case select interval ilike xor key order current number day";
 
-        for (String name : Stream.concat(keywords.stream(), Stream.of("number", "day", "date", "int4", "float8"))
-                .toList()) {
+        for (String name : keywords.split(" ")) {
             for (String sql :
                     List.of("? = 1", "2 > ?", "NOT ? IN (1, 2) AND ? NOT IN (3)", "(? IS NULL) OR ? BETWEEN 1 AND 2")) {
                 assertThat(SqlReader.read(sql.replace("?", name)))
@@ -83,6 +86,26 @@ class ConditionTest {
                         .isEqualTo(SqlReader.read(sql.replace("?", '"' + name + '"')));
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            a OR b AND NOT c = 1 OR d              | a OR (b AND (NOT (c = 1))) OR d
+            a BETWEEN 1 AND 2 AND b                | (a >= 1 AND a <= 2) AND b
+            !a && NOT NOT b                        | NOT a AND b
+            a /* ' /* or */ */ = 1 -- '            | a = 1
+            (a) = -(-(1)) AND 2>b                  | a=1 AND b<2
+            a . "b""c".`d`                         | a.`b"c`.d
+            a IN (.5, 5., 1E-3, 1.e2, + 1)         | a IN (0.5, 5, 0.001, 1e2, 1)
+            1st ISNULL OR é$ NOTNULL               | "1st" IS NULL OR "é$" IS NOT NULL
+            a = '2026-01-02'::date                 | a = DATE '2026-01-02'
+            a = try_cast('1' AS double precision)  | a = DOUBLE '1'
+            a = TIMESTAMP WITH TIME ZONE '2026-01-02 01:00:00+01:00' | a = TIMESTAMP '2026-01-02 00:00:00'
+            a NOT LIKE BINARY 'b%'                 | NOT a LIKE 'b%'
+            a in ((key_set('k')))                  | a IN (KEY_SET('k'))
+            """)
+    void twoSpellingsAreReadAlike(String sql, String plain) {
+        assertThat(SqlReader.read(sql)).isEqualTo(SqlReader.read(plain));
     }
 
     static Stream<String> pastALimit() {
