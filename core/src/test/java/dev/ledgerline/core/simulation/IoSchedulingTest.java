@@ -41,6 +41,21 @@ class IoSchedulingTest {
     }
 
     @Test
+    void theFewReadsThatRequestsWaitForAreSentTwiceAtOnce() {
+        run(() -> call(IoClass.FOREGROUND, Kind.READ, 4, 300, () -> distant(25, 100)));
+
+        assertThat(percentile(99)).isLessThan(70);
+    }
+
+    @Test
+    void manySuchReadsKeepToTheBudgetAndTheirLateOnesAreStillHedged() {
+        run(() -> call(IoClass.FOREGROUND, Kind.READ, 400, 10, () -> distant(25, 100)));
+
+        assertThat(percentile(99)).isLessThan(100);
+        assertThat(io.hedges()).isLessThan(io.calls() * 8 / 100);
+    }
+
+    @Test
     void lateRequestsNeverKeepTheLogWaitingForASecond() {
         run(() -> callLog(Kind.WRITE, 50, 40, () -> distant(50, 140) + (random.nextInt(50) == 0 ? 1200 : 0)));
 
@@ -234,11 +249,15 @@ class IoSchedulingTest {
     }
 
     private void callLog(Kind kind, int perSecond, int seconds, DoubleSupplier millis) {
+        call(IoClass.LOG, kind, perSecond, seconds, millis);
+    }
+
+    private void call(IoClass ioClass, Kind kind, int perSecond, int seconds, DoubleSupplier millis) {
         for (int i = 0; i < perSecond * seconds; i++) {
             platform.start(() -> {
                 double start = nowMillis();
                 try {
-                    IoClass.LOG.run(() -> io.hedged("t", kind, 0, () -> pass(millis.getAsDouble())));
+                    ioClass.run(() -> io.hedged("t", kind, 0, () -> pass(millis.getAsDouble())));
                     waitsMillis.add(nowMillis() - start);
                 } catch (StoreException failed) {
                     // The test looks at what was sent.

@@ -194,7 +194,8 @@ final class SqlOperands {
     /** A key set and a plain cast of text are the only functions. */
     private Operand call(Token function) {
         if (function.is("key_set")) {
-            if (next() instanceof Value value && value.literal.value() instanceof String id && tokens.takeIf(")")) {
+            String id = tokens.peek().kind() == Kind.STRING ? tokens.take().text() : null;
+            if (id != null && tokens.takeIf(")")) {
                 return new KeySet(id);
             }
             throw KeySet.misused();

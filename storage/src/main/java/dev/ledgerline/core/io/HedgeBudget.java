@@ -31,6 +31,11 @@ final class HedgeBudget {
         saved = Math.min(MOST_SAVED, saved + PER_ANSWER + seconds * perSecond);
     }
 
+    /** For a copy that is sent before its call is late. It leaves half of the savings to those that are. */
+    synchronized boolean trySpendSpare() {
+        return saved > MOST_SAVED / 2.0 && trySpend();
+    }
+
     synchronized boolean trySpend() {
         boolean affordable = saved >= 1;
         saved -= affordable ? 1 : 0;

@@ -241,6 +241,10 @@ public final class IoScheduler {
         private final Latencies latencies;
         private final boolean isSlot;
         private final boolean wantsTwin;
+
+        /** On a warm disk these are few, and each is what some request waits for longest. */
+        private final boolean isAwaitedRead;
+
         private final HedgeBudget budget;
         private final Queue<Outcome<T>> outcomes = new ConcurrentLinkedQueue<>();
         private final Semaphore ended = new Semaphore(0);
@@ -253,6 +257,7 @@ public final class IoScheduler {
             this.bytes = bytes;
             this.call = call;
             this.isSlot = kind != Kind.READ && kind != Kind.LIST;
+            this.isAwaitedRead = kind == Kind.READ && ioClass == IoClass.FOREGROUND;
             this.budget = isSlot ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
             // The quicker of two is a fifth quicker at the median, which no later copy can be.
@@ -275,7 +280,9 @@ public final class IoScheduler {
             long dueNanos = (isSlot ? latencies.slowNanos() : latencies.lateNanos()) + bytes * NANOS_PER_BYTE;
             send(first);
             if (wantsTwin) {
-                hedgeIfAffordable(twinBudget);
+                hedgeIf(twinBudget.trySpend());
+            } else if (isAwaitedRead && bytes <= SMALL_BYTES && latencies.varyWidely()) {
+                hedgeIf(budget.trySpendSpare());
             }
             while (true) {
                 long waitedNanos = platform.nanoTime() - startNanos;
@@ -289,14 +296,14 @@ public final class IoScheduler {
                 } else if (Thread.currentThread().isInterrupted()) {
                     throw new NoAnswerException("the wait for the store was interrupted");
                 } else if (mayHedge) {
-                    hedgeIfAffordable(budget);
+                    hedgeIf(budget.trySpend());
                     dueNanos *= 2;
                 }
             }
         }
 
-        private void hedgeIfAffordable(HedgeBudget payer) {
-            Connections.Place place = payer.trySpend() ? connections.tryTake(table, ioClass) : null;
+        private void hedgeIf(boolean isPaid) {
+            Connections.Place place = isPaid ? connections.tryTake(table, ioClass) : null;
             if (place != null) {
                 hedged++;
                 hedges.increment();
