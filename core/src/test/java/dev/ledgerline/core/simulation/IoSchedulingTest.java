@@ -42,7 +42,7 @@ class IoSchedulingTest {
 
     @Test
     void theFewReadsThatRequestsWaitForAreSentTwiceAtOnce() {
-        run(() -> call(IoClass.FOREGROUND, Kind.READ, 4, 300, () -> distant(25, 100)));
+        run(() -> call(IoClass.FOREGROUND, Kind.READ, 1, 1200, () -> distant(25, 100)));
 
         assertThat(percentile(99)).isLessThan(70);
     }

@@ -81,7 +81,8 @@ final class SqlReader {
     private Operand term() {
         Operand subject = operands.next();
         if (tokens.peek().isAnyOf(OPERATORS.keySet())) {
-            Operator operator = Objects.requireNonNull(OPERATORS.get(tokens.take().text()));
+            Operator operator =
+                    Objects.requireNonNull(OPERATORS.get(tokens.take().text()));
             return new Term(comparison(subject, operator, operands.next()));
         } else if (tokens.takeIf("is")) {
             return new Term(is(subject.column()));

@@ -75,8 +75,9 @@ class ConditionTest {
 
     @Test
     void aKeywordOfAnyDialectCanNameAColumnWithoutQuotes() {
-        String keywords = "in is between like escape distinct from isnull notnull symmetric binary as cast try_cast key_set"
-                + " date timestamp with double precision x case select interval ilike xor key order current number day";
+        String keywords =
+                "in is between like escape distinct from isnull notnull symmetric binary as cast try_cast key_set"
+                        + " date timestamp with double precision x case select interval ilike xor key order current number day";
 
         for (String name : keywords.split(" ")) {
             for (String sql :
