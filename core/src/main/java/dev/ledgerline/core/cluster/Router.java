@@ -10,6 +10,7 @@ import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.RequestContext;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -54,6 +55,7 @@ public final class Router {
      * @param complainer the address of a sender that does not hear the receiver
      * @param motion for a receiver that is not that sequencer
      * @param batch sealed requests of this kind, in the place of one
+     * @param leftMillis for how much longer the request's client will wait, if it has said
      */
     private record Forwarded(
             long term,
@@ -62,7 +64,8 @@ public final class Router {
             @Nullable Position stated,
             @Nullable String complainer,
             Heirs.@Nullable Motion motion,
-            @Nullable List<byte[]> batch) {}
+            @Nullable List<byte[]> batch,
+            @Nullable Long leftMillis) {}
 
     public Router(
             TableLog table,
@@ -122,8 +125,8 @@ public final class Router {
         }
     }
 
-    private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated) {
-        byte[] sealed = seal(sequencer, request, stated, null);
+    private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable TablePin pin) {
+        byte[] sealed = seal(sequencer, request, pin, null);
         Pending<Reply> reply =
                 request != null && request.isQuick() ? batches.send(sequencer, sealed) : deliver(sequencer, sealed);
         // A refusal may lead to a takeover, which needs a thread.
@@ -140,13 +143,23 @@ public final class Router {
 
     private byte[] sealBatch(Entry.Fence sequencer, List<byte[]> batch) {
         long term = sequencer.term();
-        return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, null, batch));
+        return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, null, batch, null));
     }
 
     private byte[] seal(
-            Entry.Fence sequencer, @Nullable Request request, @Nullable Position stated, @Nullable String complainer) {
+            Entry.Fence sequencer, @Nullable Request request, @Nullable TablePin pin, @Nullable String complainer) {
+        long term = sequencer.term();
+        Position stated = pin == null ? null : pin.stated();
+        Duration left = contextOf(pin).timeLeft();
         return Envelope.MESSAGE.seal(new Forwarded(
-                sequencer.term(), proof.present(sequencer.term()), request, stated, complainer, null, null));
+                term,
+                proof.present(term),
+                request,
+                stated,
+                complainer,
+                null,
+                null,
+                left == null ? null : left.toMillis()));
     }
 
     private static Reply replyOf(String address, byte[] message) {
@@ -158,12 +171,12 @@ public final class Router {
     }
 
     /** A request is passed on once only, so that no copy of it outlives its sender's takeover. */
-    public Pending<byte[]> receive(byte[] message) {
+    public Pending<byte[]> receive(byte[] message, Duration waited) {
         Forwarded forwarded = open(message);
         List<byte[]> batch = forwarded.batch();
         Pending<Reply> reply = batch == null
-                ? Reply.of(() -> serve(forwarded))
-                : batches.serve(batch, each -> Reply.of(() -> serve(open(each))));
+                ? Reply.of(() -> serve(forwarded, waited))
+                : batches.serve(batch, each -> Reply.of(() -> serve(open(each), waited)));
         return reply.map(Envelope.MESSAGE::seal);
     }
 
@@ -189,7 +202,10 @@ public final class Router {
         return Envelope.MESSAGE.open("a forwarded request", message, Forwarded.class);
     }
 
-    private Pending<Reply> serve(Forwarded forwarded) {
+    private Pending<Reply> serve(Forwarded forwarded, Duration waited) {
+        if (forwarded.leftMillis() != null && waited.toMillis() > forwarded.leftMillis()) {
+            throw abandoned("its time limit had passed");
+        }
         if (!proof.accepts(forwarded.term(), forwarded.proof())) {
             return Pending.done(Reply.DISOWNED);
         }
@@ -273,6 +289,15 @@ public final class Router {
         return failover.deposeIfQuiet(silent, sinceNanos);
     }
 
+    private static LedgerlineException abandoned(String cause) {
+        return LedgerlineException.busy(
+                "Before the table's sequencer took this write, " + cause + ". Nothing was written. Try again.");
+    }
+
+    private static RequestContext contextOf(@Nullable TablePin pin) {
+        return pin == null ? RequestContext.PATIENT : pin.context();
+    }
+
     private static LedgerlineException outcomeUnknown(String cause) {
         return new LedgerlineException(
                 ErrorCode.OUTCOME_UNKNOWN,
@@ -308,7 +333,8 @@ public final class Router {
 
         private byte[] seal(Heirs.Motion motion) {
             long term = motion.sequencer().term();
-            return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, motion, null));
+            return Envelope.MESSAGE.seal(
+                    new Forwarded(term, proof.present(term), null, null, null, motion, null, null));
         }
     }
 
@@ -349,6 +375,7 @@ public final class Router {
 
         private Pending<Request.Answer> deliver(TableState state) {
             state.features().requireWritable();
+            requireAwaited();
             check.run(unansweredNanos);
             Entry.Fence sequencer = state.sequencer();
             boolean leads = head.leads(state);
@@ -374,6 +401,16 @@ public final class Router {
             return carryOut(checkedAt(slot), leader).map(answer -> reaching(positions.of(head.peek()), answer));
         }
 
+        /** A takeover leaves a backlog of repeats, many of whose clients have been served elsewhere. */
+        private void requireAwaited() {
+            Duration left = contextOf(pin).timeLeft();
+            if (left != null && left.isNegative()) {
+                throw abandoned("its time limit had passed");
+            } else if (repeats > 0 && contextOf(pin).hasClientLeft()) {
+                throw abandoned("the client had closed its side of the connection");
+            }
+        }
+
         private Request.Answer reaching(@Nullable Position position, Request.Answer answer) {
             if (pin != null && position != null) {
                 pin.noteReached(position);
@@ -388,7 +425,7 @@ public final class Router {
         private Pending<Request.Answer> forward(Entry.Fence sequencer, Request checked) {
             long startNanos = platform.nanoTime();
             failover.beforeWrite(sequencer, startNanos);
-            Pending<Reply> reply = call(sequencer, checked, stated);
+            Pending<Reply> reply = call(sequencer, checked, pin);
             return new Pending<>(reply.smooth(), () -> answerFrom(reply, sequencer, startNanos));
         }
 

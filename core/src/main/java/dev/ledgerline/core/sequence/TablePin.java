@@ -2,6 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
+import dev.ledgerline.core.runtime.RequestContext;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class TablePin {
     private volatile @Nullable Long readArrivedNanos;
     private volatile @Nullable Position stated;
     private volatile boolean isUndated;
+    private volatile RequestContext context = RequestContext.PATIENT;
 
     public TablePin(String name, @Nullable String id) {
         this.name = name;
@@ -38,6 +40,14 @@ public final class TablePin {
     /** When the first copy of the request was sent, by this process's monotonic clock. Null if it has no key, or only its position dates it. */
     public @Nullable Long sentNanos() {
         return sentNanos;
+    }
+
+    public RequestContext context() {
+        return context;
+    }
+
+    public void setContext(RequestContext context) {
+        this.context = context;
     }
 
     /** Whether nothing tells how long the request was on its way. */

@@ -28,6 +28,7 @@ import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.core.upkeep.pack.Census;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -227,7 +228,12 @@ public final class Ledger implements AutoCloseable {
 
     /** Carries out what another coordinator passed on through {@link Peers#call}. */
     public Pending<byte[]> receive(String table, byte[] request) {
-        return peerRequests.receive(requireName(table), request);
+        return receive(table, request, Duration.ZERO);
+    }
+
+    /** The same for a call that has queued here for so long. */
+    public Pending<byte[]> receive(String table, byte[] request, Duration waited) {
+        return peerRequests.receive(requireName(table), request, waited);
     }
 
     /** Answers {@link Peers#slotsAfter}. */

@@ -7,11 +7,12 @@ import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.RollCall;
+import java.time.Duration;
 import java.util.Optional;
 
 /** Brings what other coordinators send to the table that it is for. Thread-safe. */
 record PeerRequests(OpenTables tables, Members members, Peers peers) {
-    Pending<byte[]> receive(String name, byte[] request) {
+    Pending<byte[]> receive(String name, byte[] request, Duration waited) {
         if (TableShares.isWakeUpCall(request)) {
             Optional.ofNullable(tables.find(name))
                     .ifPresent(table -> table.activity().holdAwake(TableShares.CALL_LASTS));
@@ -27,7 +28,7 @@ record PeerRequests(OpenTables tables, Members members, Peers peers) {
                 return Router.disown();
             }
             tables.noteUse(table);
-            return table.router().receive(request);
+            return table.router().receive(request, waited);
         }
     }
 

@@ -28,6 +28,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.runtime.RequestContext;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.sort.Change;
@@ -88,6 +89,12 @@ public final class Table {
     /** Makes this the handle of one request that only reads. Its calls hold all that was acknowledged or served before it arrived. */
     public Table forReadThatHasWaited(Duration waited) {
         pin.setReadArrivedNanos(finder.platform().nanoTime() - waited.toNanos());
+        return this;
+    }
+
+    /** Makes this the handle of one request, whose write is not sent to a sequencer once nobody waits for it. */
+    public Table forRequestIn(RequestContext context) {
+        pin.setContext(context);
         return this;
     }
 

@@ -5,6 +5,7 @@ import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.plan.IndexPending;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
+import dev.ledgerline.core.runtime.RequestContext;
 import dev.ledgerline.server.admission.BufferBudget;
 import dev.ledgerline.server.admission.Lane;
 import java.time.Duration;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * for an index, or, if it only reads, for a place among the streams. Those places are few, and each may hold a reply of
  * any size. For one thread at a time.
  */
-public final class Steps {
+public final class Steps implements RequestContext {
     /** Less than clients wait for a reply. */
     private static final Duration LONGEST_POSTPONEMENT = Duration.ofSeconds(20);
 
@@ -43,7 +44,7 @@ public final class Steps {
     final ClientWatch client;
     private final Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
     private boolean onlyReads;
-    private long timeoutMillis = Long.MAX_VALUE;
+    private @Nullable Duration timeout;
     private @Nullable Long firstQueuedNanos;
     private boolean keptWaiting;
     private boolean isChargedForWaiting;
@@ -56,13 +57,13 @@ public final class Steps {
 
     void bind(Route route) {
         onlyReads = Role.READ.includes(route.role());
-        String timeout = exchange.header(TIMEOUT_HEADER);
-        if (timeout != null) {
-            if (!timeout.matches("[1-9][0-9]{0,17}")) {
+        String millis = exchange.header(TIMEOUT_HEADER);
+        if (millis != null) {
+            if (!millis.matches("[1-9][0-9]{0,17}")) {
                 throw LedgerlineException.badRequest(TIMEOUT_HEADER
-                        + " takes a positive number of milliseconds, such as 2000, not '" + timeout + "'.");
+                        + " takes a positive number of milliseconds, such as 2000, not '" + millis + "'.");
             }
-            timeoutMillis = Long.parseLong(timeout);
+            timeout = Duration.ofMillis(Long.parseLong(millis));
         }
     }
 
@@ -117,12 +118,25 @@ public final class Steps {
         return firstQueuedNanos == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - firstQueuedNanos);
     }
 
+    @Override
+    public @Nullable Duration timeLeft() {
+        return timeout == null ? null : timeout.minusNanos(System.nanoTime() - startNanos);
+    }
+
+    @Override
+    public boolean hasClientLeft() {
+        return System.nanoTime() - startNanos > UNWATCHED_WAIT.toNanos()
+                && !exchange.body().isOutstanding()
+                && client.readsEnd();
+    }
+
     /** Throws if nobody waits for the answer. Only for a request that has a place in {@code lane} and has written nothing. */
     public void dropIfAbandoned(Lane lane) {
         String cause = null;
-        if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= timeoutMillis) {
+        Duration left = timeLeft();
+        if (left != null && left.isNegative()) {
             cause = "its " + TIMEOUT_HEADER + " had passed";
-        } else if (keptWaiting && !exchange.body().isOutstanding() && client.readsEnd()) {
+        } else if (keptWaiting && hasClientLeft()) {
             cause = "the client had closed its side of the connection";
         }
         if (cause != null) {

@@ -122,7 +122,10 @@ public final class PeerRoutes {
                             try {
                                 exchange.steps()
                                         .await(
-                                                ledger.receive(exchange.table(), message),
+                                                ledger.receive(
+                                                        exchange.table(),
+                                                        message,
+                                                        exchange.steps().sinceQueued()),
                                                 message.length,
                                                 lane,
                                                 reply -> exchange.send(200, MediaTypes.BYTES, reply));

@@ -44,6 +44,7 @@ public record Tables(Ledger ledger, Resources resources) {
 
     private static Table forRequest(Exchange exchange, Table found) {
         Table table = identified(exchange, found)
+                .forRequestIn(exchange.steps())
                 .forRequestAfter(position(Position.HEADER, exchange.header(Position.HEADER)));
         if (exchange.header(Position.HEADER) == null && exchange.header(TimeHeaders.SENT) == null) {
             table.forUndatedRequest();
