@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
             LoadCommands.Merge.class,
             LoadCommands.Commits.class,
             LoadCommands.Overload.class,
+            BacklogCommand.class,
             LoadCommands.Soak.class,
             PartCommands.InProcessPlans.class,
             PartCommands.LargePlans.class,

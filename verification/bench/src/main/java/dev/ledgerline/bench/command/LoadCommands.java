@@ -54,9 +54,14 @@ final class LoadCommands {
             this.load = new LoadOptions(defaults);
         }
 
+        /** Those of a run that is given no {@code --fault}. */
+        List<String> usualFaults(LoadSettings settings) {
+            return List.of();
+        }
+
         @Override
         final ClusterSettings complete(ClusterSettings settings) {
-            List<Fault> parsed = faults.stream().map(Fault::parse).toList();
+            List<Fault> parsed = (faults.isEmpty() ? usualFaults(load.settings()) : faults).stream().map(Fault::parse).toList();
             Duration total = load.settings().total();
             if (parsed.stream()
                     .anyMatch(fault -> Objects.requireNonNullElse(fault.until(), fault.at())
