@@ -1,5 +1,7 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.runtime.Effort;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Entry;
@@ -49,6 +51,7 @@ public final class Sequencer {
     private final Entry.Fence fence;
     private final Transitions transitions;
     private final Platform platform;
+    private final Cores cores;
     private final LayoutHold layout;
     private final RecentSlots recent = new RecentSlots();
     private final AtomicInteger beginningSeveral = new AtomicInteger();
@@ -79,6 +82,7 @@ public final class Sequencer {
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
         this.platform = storage.platform();
+        this.cores = storage.resources().cores();
         this.layout = new LayoutHold(platform);
         this.pipeline = new Pipeline(head, log.milestones(), platform, recent, start, this::end);
     }
@@ -307,9 +311,7 @@ public final class Sequencer {
         }
         Draft draft = new Draft(transitions, base, term());
         try {
-            for (Ticket ticket = next(draft); ticket != null; ticket = next(draft)) {
-                draft.decide(ticket);
-            }
+            cores.inTurn(Effort.awaited(), () -> fill(draft));
         } catch (Error e) {
             draft.tickets()
                     .forEach(ticket ->
@@ -317,6 +319,13 @@ public final class Sequencer {
             throw e;
         }
         return draft.tickets().isEmpty() ? null : launch(draft);
+    }
+
+    private Draft fill(Draft draft) {
+        for (Ticket ticket = next(draft); ticket != null; ticket = next(draft)) {
+            draft.decide(ticket);
+        }
+        return draft;
     }
 
     /** A request goes back to its sender, which finds out for itself what has become of a table that has ended. */

@@ -14,6 +14,14 @@ public final class Effort {
 
     private final AtomicLong spentNanos = new AtomicLong();
     private volatile boolean isKnownCostly;
+    private volatile boolean isAwaited;
+
+    /** For short work that all of a table's commits wait for. It takes a turn if one is free, and never waits for one. */
+    public static Effort awaited() {
+        Effort effort = new Effort();
+        effort.isAwaited = true;
+        return effort;
+    }
 
     public static Effort costly() {
         Effort effort = new Effort();
@@ -45,7 +53,11 @@ public final class Effort {
     }
 
     public boolean isCostly() {
-        return isKnownCostly || spentNanos() > CHEAP_NANOS;
+        return !isAwaited && (isKnownCostly || spentNanos() > CHEAP_NANOS);
+    }
+
+    boolean isAwaited() {
+        return isAwaited;
     }
 
     /** For work that need not prove it. */

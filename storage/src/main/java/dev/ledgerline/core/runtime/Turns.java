@@ -72,7 +72,7 @@ public final class Turns {
     static Effort effortFor(Cores.Priority priority) {
         Stay stay = STAY.get();
         boolean isUrgent = priority == Cores.Priority.URGENT;
-        if (stay != null && (isUrgent || stay.effort.isCostly())) {
+        if (stay != null && (isUrgent || stay.effort.isCostly() || stay.effort.isAwaited())) {
             return stay.effort;
         }
         return isUrgent ? new Effort() : Effort.costly();
@@ -83,7 +83,7 @@ public final class Turns {
         try (Stay stay = new Stay(effort)) {
             if (effort.isCostly()) {
                 stay.pace();
-            } else if (cheapTurns.tryAcquire() || await(cheapTurns, patience)) {
+            } else if (cheapTurns.tryAcquire() || (!effort.isAwaited() && await(cheapTurns, patience))) {
                 stay.turn = Turn.CHEAP;
             }
             return job.get();

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.upkeep.checkpoint;
 
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.replay.Relayout;
 import dev.ledgerline.core.log.snapshot.Storage;
@@ -218,10 +219,10 @@ final class CheckpointPipeline {
         TableState earlier = folding.isEmpty() ? null : folding.getLast().state;
         newest = new Checkpoint(state, cores.submitBlocking(() -> {
             List<Relayout> all = new ArrayList<>(rewrites);
-            all.add(
+            all.add(cores.inTurn(Effort.awaited(), () ->
                     earlier == null
                             ? Relayout.foldingTail(storage, state, bornSlot)
-                            : Relayout.foldingTailSince(storage, earlier, state, bornSlot));
+                            : Relayout.foldingTailSince(storage, earlier, state, bornSlot)));
             return all;
         }));
         folding.add(newest);
