@@ -1,6 +1,7 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.log.snapshot.RunList;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.time.Duration;
@@ -29,7 +30,7 @@ public record DatedRun(
     }
 
     public static List<RunRef> refs(List<DatedRun> runs) {
-        return runs.stream().map(DatedRun::ref).toList();
+        return RunList.of(runs, DatedRun::ref).refs();
     }
 
     public static List<RunId> ids(List<DatedRun> runs) {

@@ -2,6 +2,7 @@ package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.RunList;
 import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -33,6 +34,7 @@ public record Layout(
     public static final Layout EMPTY = new Layout(Snapshot.EMPTY, List.of(), List.of(), List.of(), List.of(), 0, null);
 
     public Layout {
+        removals = RunList.of(removals, DatedRun::ref);
         receipts = Receipts.of(receipts);
     }
 

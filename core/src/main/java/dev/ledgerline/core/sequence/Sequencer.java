@@ -1,7 +1,5 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.runtime.Effort;
-import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.log.Entry;
@@ -11,6 +9,8 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Transitions;
 import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;

@@ -19,6 +19,7 @@ import dev.ledgerline.core.write.commit.CommitRequest;
 import dev.ledgerline.core.write.commit.KeyRuns;
 import dev.ledgerline.core.write.commit.WriteOutcome;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +61,9 @@ final class EarlyLookup {
             return null;
         }
         try {
-            Findings findings = find(commit, runsAtHand(state));
+            Resolution paths = new Resolution(storage, commit.change());
+            Supplier<Findings> search = () -> find(commit, paths, runsAtHand(state));
+            Findings findings = paths.isSmall() ? storage.resources().cores().inTurn(search) : search.get();
             if (findings.bytes() <= MAX_BYTES) {
                 return findings;
             }
@@ -71,8 +74,7 @@ final class EarlyLookup {
         return null;
     }
 
-    private Findings find(CommitRequest commit, AtHand runs) {
-        Resolution paths = new Resolution(storage, commit.change());
+    private Findings find(CommitRequest commit, Resolution paths, AtHand runs) {
         try {
             // The sequencer gets it as checked, and then looks for its refusals too.
             return paths.findIn(runs.files, runs.records)

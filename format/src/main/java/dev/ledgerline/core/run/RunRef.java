@@ -8,6 +8,7 @@ import dev.ledgerline.core.keys.KeyObjects;
 import dev.ledgerline.core.keys.KeyRef;
 import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.memory.Cache;
+import dev.ledgerline.core.run.codec.Hashes;
 import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.MalformedException;
 import java.io.DataOutput;
@@ -42,11 +43,7 @@ public final class RunRef {
     private final @Nullable KeyRef keys;
     private volatile @Nullable Run inlineRun;
 
-    /** Set once, when an inline run's paths are in that index, which then lives as long as any of its runs. */
-    volatile @Nullable InlinePaths index;
-
-    /** Its number there. Written before {@link #index}. */
-    int numberInIndex;
+    private volatile int @Nullable [] inlinePathHashes;
 
     /** The footer is the only part's, or else the manifest's. */
     RunRef(
@@ -235,6 +232,19 @@ public final class RunRef {
             inlineRun = run;
         }
         return run;
+    }
+
+    /** For an inline run: the lower half of each path's hash. The caller must not change them. */
+    public int[] inlinePathHashes() {
+        int[] hashes = inlinePathHashes;
+        if (hashes == null) {
+            hashes = new int[rows];
+            for (EntryCursor entries = Objects.requireNonNull(inlineRun()).entries(0); entries.advance(); ) {
+                hashes[entries.row()] = (int) Hashes.of(entries.pathBytes(), 0, entries.pathLength());
+            }
+            inlinePathHashes = hashes;
+        }
+        return hashes;
     }
 
     @Override

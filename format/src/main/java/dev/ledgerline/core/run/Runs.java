@@ -6,10 +6,8 @@ import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.codec.Layout;
-import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
-import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,9 +35,6 @@ public final class Runs {
 
     private static final int LARGEST_SHARE_OF_CACHE = 32;
 
-    /** Fewer runs are asked one by one in less time than an index is worth its megabyte. */
-    private static final int FEWEST_INDEXED_RUNS = 192;
-
     private record Key(RunId run, Store store) {
         /** Without the store's, which differs from one process to the next. */
         @Override
@@ -57,9 +52,6 @@ public final class Runs {
     private final String location;
     private final Resources resources;
     private final FilterGroups filterGroups;
-
-    /** Guarded by this. */
-    private WeakReference<InlinePaths> inlinePaths = new WeakReference<>(null);
 
     public Runs(Store store, Resources resources) {
         this.store = store;
@@ -108,20 +100,6 @@ public final class Runs {
 
     private RunKeys openKeys(RunRef ref) {
         return ref.openKeys(ref.id().keyObjects(store), resources.cache());
-    }
-
-    /** {@code runs} without some that hold none of {@code keys}. */
-    public List<RunRef> thatMayHold(List<RunRef> runs, Supplier<KeyBatch> keys) {
-        return runs.size() < FEWEST_INDEXED_RUNS ? runs : inlinePaths().narrow(runs, keys.get());
-    }
-
-    private synchronized InlinePaths inlinePaths() {
-        InlinePaths index = inlinePaths.get();
-        if (index == null || index.isExhausted()) {
-            index = new InlinePaths();
-            inlinePaths = new WeakReference<>(index);
-        }
-        return index;
     }
 
     /** Begins a run. If it ends within {@code inlineLimitBytes} it is not stored: its reference carries it. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class Turns {
     private static final long HOLDER_LEAD_NANOS = 8_000_000;
 
     private static final int BORDERLINE_PART_OF_PATIENCE = 25;
+    private static final int PATIENCES_IN_MOVING_QUEUE = 10;
 
     private static final ThreadLocal<@Nullable Stay> STAY = new ThreadLocal<>();
 
@@ -37,6 +39,7 @@ public final class Turns {
     /** Newcomers may pass those who wait, since turns in strict order leave cores idle. */
     private final Semaphore cheapTurns;
 
+    private final AtomicLong cheapTurnsEnded = new AtomicLong();
     private volatile long reservedUntilNanos;
 
     // Guarded by this.
@@ -83,7 +86,7 @@ public final class Turns {
         try (Stay stay = new Stay(effort)) {
             if (effort.isCostly()) {
                 stay.pace();
-            } else if (cheapTurns.tryAcquire() || (!effort.isAwaited() && await(cheapTurns, patience))) {
+            } else if (cheapTurns.tryAcquire() || (!effort.isAwaited() && awaitCheapTurn())) {
                 stay.turn = Turn.CHEAP;
             }
             return job.get();
@@ -117,6 +120,14 @@ public final class Turns {
 
     synchronized int waiting() {
         return waiting.size() + cheapTurns.getQueueLength();
+    }
+
+    /** Goes ahead early only if the holders are stuck. If all did so in a long queue, turns would end just when they matter. */
+    private boolean awaitCheapTurn() {
+        long endedBefore = cheapTurnsEnded.get();
+        return await(cheapTurns, patience)
+                || (cheapTurnsEnded.get() - endedBefore >= cores
+                        && await(cheapTurns, patience.multipliedBy(PATIENCES_IN_MOVING_QUEUE)));
     }
 
     private static boolean await(Semaphore signal, Duration longest) {
@@ -213,6 +224,7 @@ public final class Turns {
 
         void leave() {
             if (turn == Turn.CHEAP) {
+                cheapTurnsEnded.incrementAndGet();
                 cheapTurns.release();
             } else if (turn == Turn.COSTLY) {
                 endCostlyTurn();

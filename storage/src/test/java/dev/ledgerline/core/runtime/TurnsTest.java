@@ -117,6 +117,43 @@ class TurnsTest {
         assertThat(effort.isCostly()).isFalse();
     }
 
+    @Test
+    void awaitedWorkAndItsJobsGoAheadOfAllWhateverTheyCost() {
+        start("cheap", new Effort());
+        start("cheap", new Effort());
+        start("costly", spent(10));
+        start("waiting", new Effort());
+
+        start(
+                "fold",
+                Effort.awaited(),
+                () -> turns.onAccount(Turns.effortFor(Cores.Priority.BULK), () -> {
+                    cpuNanos.set(Duration.ofSeconds(1).toNanos());
+                    nanos.addAndGet(Duration.ofMillis(100).toNanos());
+                    turns.pace();
+                }));
+
+        assertThat(begun).contains("fold").doesNotContain("waiting");
+    }
+
+    @Test
+    void cheapWorkGoesAheadOfStuckHoldersButStaysInAQueueThatMoves() {
+        Duration patience = Duration.ofMillis(400);
+        turns = new Turns(1, patience, nanos::get, cpuNanos::get);
+        Semaphore first = start("first", new Effort());
+        Semaphore second = start("second", new Effort());
+        start("third", new Effort());
+        first.release();
+        await(() -> begun.contains("second"));
+
+        start("behind the stuck", new Effort());
+        await(() -> begun.contains("behind the stuck"));
+
+        assertThat(begun).doesNotContain("third");
+        second.release();
+        await(() -> begun.contains("third"));
+    }
+
     private Semaphore start(String name, Effort effort) {
         return start(name, effort, () -> {});
     }

@@ -12,6 +12,8 @@ import dev.ledgerline.core.run.lookup.PathRange;
 import dev.ledgerline.core.run.merge.KeyMerge;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +49,9 @@ public final class PathSet {
     private final Map<RunId, RoaringBitmap> found = new LinkedHashMap<>();
     private @Nullable KeyBatch fewKeys;
     private @Nullable PathRange range;
-    private Snapshot narrowed = Snapshot.EMPTY;
-    private List<RunRef> candidatesInNarrowed = List.of();
+
+    /** Lists of runs that are known to need no more asking. Successive states share them. */
+    private final Set<List<RunRef>> finished = Collections.newSetFromMap(new IdentityHashMap<>(4));
 
     /** @param sources runs in which a path that is repeated counts twice in the {@link #size}, and is found once */
     public PathSet(Storage storage, List<MaskedRun> sources) {
@@ -80,7 +83,7 @@ public final class PathSet {
         if (Rows.count(known) == size) {
             return known;
         }
-        search(candidatesIn(snapshot));
+        search(snapshot.refs());
         return knownLiveRowsIn(snapshot);
     }
 
@@ -107,15 +110,16 @@ public final class PathSet {
     /** Those of {@code targets} that have one of these paths. */
     public List<RunRef> met(List<RunRef> targets) {
         search(targets);
-        return targets.stream().filter(target -> found.containsKey(target.id())).toList();
+        return found.isEmpty()
+                ? List.of()
+                : targets.stream()
+                        .filter(target -> found.containsKey(target.id()))
+                        .toList();
     }
 
     /** About how many keys are still to be probed before {@link #liveRowsIn} can answer. */
     public long probesLeft(Snapshot snapshot) {
-        List<RunRef> targets = seemsAllFoundIn(snapshot)
-                ? List.of()
-                : unasked(fewKeys == null ? snapshot.refs() : candidatesIn(snapshot));
-        return probesFor(targets);
+        return seemsAllFoundIn(snapshot) ? 0 : probesLeft(snapshot.refs());
     }
 
     /** The same for {@link #search}. */
@@ -182,6 +186,9 @@ public final class PathSet {
             searchManyKeys(overlapping(unasked));
         }
         asked.add(candidates);
+        if (size <= FEW_KEYS && targets instanceof RunList<?>.Refs list) {
+            finished.add(list.split().others());
+        }
     }
 
     /** Like {@link #search}, but always passes over all the paths, and reports each that comes again. */
@@ -192,19 +199,17 @@ public final class PathSet {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private List<RunRef> candidatesIn(Snapshot snapshot) {
-        if (snapshot != narrowed) {
-            candidatesInNarrowed = candidates(snapshot.refs());
-            narrowed = snapshot;
-        }
-        return candidatesInNarrowed;
-    }
-
     private List<RunRef> candidates(List<RunRef> targets) {
-        return size == 0 || size > FEW_KEYS
-                ? targets
-                : asked.notGiven(storage.runs().thatMayHold(targets, this::fewKeys));
+        if (size == 0 || size > FEW_KEYS) {
+            return targets;
+        } else if (!(targets instanceof RunList<?>.Refs list)) {
+            return asked.notGiven(targets);
+        } else {
+            RunList.Split split = list.split();
+            List<RunRef> left = new ArrayList<>(finished.contains(split.others()) ? List.of() : split.others());
+            left.addAll(split.inlineThatMayHold(fewKeys()));
+            return asked.notGiven(left);
+        }
     }
 
     private List<RunRef> unasked(List<RunRef> targets) {

@@ -28,6 +28,7 @@ public final class Resolution {
     private static final long SIDE_BY_SIDE_BYTES = 32 << 20;
 
     private static final int NAMED_PATHS = 10;
+    private static final int FEW_PATHS = 256;
 
     private final Storage storage;
     private final Change change;
@@ -52,6 +53,11 @@ public final class Resolution {
 
     public long paths() {
         return adds.size() + removes.size();
+    }
+
+    /** Whether its look-ups take about a millisecond on one core. */
+    public boolean isSmall() {
+        return paths() <= FEW_PATHS;
     }
 
     public long probesLeft(Snapshot snapshot) {

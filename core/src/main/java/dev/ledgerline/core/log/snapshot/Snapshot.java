@@ -4,10 +4,9 @@ import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
-import java.util.AbstractList;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public record Snapshot(
         @Tag("r") List<LiveRun> runs, @Tag("b") @Nullable List<LiveRun> beforeFills) {
     public static final Snapshot EMPTY = new Snapshot(List.of());
+
+    public Snapshot {
+        runs = RunList.of(runs, LiveRun::ref);
+    }
 
     public Snapshot(List<LiveRun> runs) {
         this(runs, null);
@@ -42,6 +45,10 @@ public record Snapshot(
         return runs.stream().mapToLong(LiveRun::liveRows).sum();
     }
 
+    public boolean isEmpty() {
+        return runs.stream().noneMatch(run -> run.liveRows() > 0);
+    }
+
     public @Nullable LiveRun find(RunId id) {
         int index = indexOf(id);
         return index < 0 ? null : runs.get(index);
@@ -53,17 +60,11 @@ public record Snapshot(
 
     /** A view of the runs' references. */
     public List<RunRef> refs() {
-        return new AbstractList<>() {
-            @Override
-            public RunRef get(int index) {
-                return runs.get(index).ref();
-            }
+        return list().refs();
+    }
 
-            @Override
-            public int size() {
-                return runs.size();
-            }
-        };
+    private RunList<LiveRun> list() {
+        return RunList.of(runs, LiveRun::ref);
     }
 
     public long storedRuns() {
@@ -76,15 +77,13 @@ public record Snapshot(
 
     /** The snapshot after a commit that ended {@code killed}, all in runs held here, and brought {@code adds}. */
     public Snapshot apply(List<Rows> killed, List<RunRef> adds) {
-        List<LiveRun> next = new ArrayList<>(runs.size() + adds.size());
-        next.addAll(runs);
+        Map<Integer, LiveRun> restated = new HashMap<>();
         for (Rows rows : killed) {
             int index = indexOf(rows.run());
-            LiveRun run = next.get(index);
-            next.set(index, new LiveRun(run.ref(), run.dead().plus(rows.rows())));
+            LiveRun run = restated.getOrDefault(index, runs.get(index));
+            restated.put(index, new LiveRun(run.ref(), run.dead().plus(rows.rows())));
         }
-        adds.forEach(ref -> next.add(LiveRun.whole(ref)));
-        return new Snapshot(Collections.unmodifiableList(next));
+        return new Snapshot(list().plus(adds.stream().map(LiveRun::whole).toList(), restated));
     }
 
     /** The snapshot of the same version once {@code filled} has taken the place of {@code killed}. */

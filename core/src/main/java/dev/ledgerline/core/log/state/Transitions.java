@@ -16,6 +16,7 @@ import dev.ledgerline.core.log.snapshot.LiveRun;
 import dev.ledgerline.core.log.snapshot.PathSet;
 import dev.ledgerline.core.log.snapshot.Resolution;
 import dev.ledgerline.core.log.snapshot.Rows;
+import dev.ledgerline.core.log.snapshot.RunList;
 import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.snapshot.Swap;
@@ -253,7 +254,7 @@ public final class Transitions {
                 slot);
         return new Layout(
                 files.apply(killed, change.adds()),
-                plus(layout.removals(), removed),
+                RunList.of(layout.removals(), DatedRun::ref).plus(removed),
                 layout.keys(),
                 layout.claims(),
                 Receipts.of(layout.receipts()).plus(receipt),

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.upkeep.checkpoint;
 
-import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.replay.Relayout;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.CorruptException;
@@ -219,8 +219,9 @@ final class CheckpointPipeline {
         TableState earlier = folding.isEmpty() ? null : folding.getLast().state;
         newest = new Checkpoint(state, cores.submitBlocking(() -> {
             List<Relayout> all = new ArrayList<>(rewrites);
-            all.add(cores.inTurn(Effort.awaited(), () ->
-                    earlier == null
+            all.add(cores.inTurn(
+                    Effort.awaited(),
+                    () -> earlier == null
                             ? Relayout.foldingTail(storage, state, bornSlot)
                             : Relayout.foldingTailSince(storage, earlier, state, bornSlot)));
             return all;

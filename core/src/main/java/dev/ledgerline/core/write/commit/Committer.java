@@ -50,8 +50,6 @@ public final class Committer {
     /** A large commit that small ones have outrun so often holds them back too, for as long as it takes to catch up. */
     private static final int PREPARATIONS_BESIDE_OTHERS = 8;
 
-    private static final int FEW_PATHS = 256;
-
     /** The rows that fewer paths can find take less than a request's buffers. */
     private static final int COUNTED_PATHS = 1 << 15;
 
@@ -99,6 +97,7 @@ public final class Committer {
         table.sequencer().awaitRoom();
         Attempt attempt = new Attempt(request, readCheck);
         if (findings != null) {
+            attempt.hasFindings = true;
             attempt.resolution.assume(findings);
             attempt.outcome.assume(findings.absentKeys());
         }
@@ -134,6 +133,7 @@ public final class Committer {
         private @Nullable LedgerlineException heldBack;
 
         private RequiredFiles.@Nullable Look look;
+        private boolean hasFindings;
         private boolean isCovered;
         private boolean holdsItsFiles;
         private int preparations;
@@ -211,14 +211,13 @@ public final class Committer {
                 closeGate();
             }
             lookForFiles(recent);
-            TableState state = resolution.paths() <= FEW_PATHS
+            // Findings leave little to do, and the rest of a batch would wait for the turn too.
+            TableState state = !hasFindings && resolution.isSmall()
                     ? table.storage().resources().cores().inTurn(this::lookUp)
                     : lookUp();
             vacuumed.objectionIn(state);
             spares.objectionIn(state);
             expiry.prepare(recent);
-            resolution.adds().search(removalsToAvoid(state));
-            revivals.countIn(state);
             emptyFiles.countIn(state.files());
             if (isLarge()) {
                 foundRows.resize(
@@ -291,6 +290,8 @@ public final class Committer {
             TableState state = table.head().peek();
             outcome.isDecidedIn(state);
             resolution.prepare(state.files());
+            resolution.adds().search(removalsToAvoid(state));
+            revivals.countIn(state);
             return state;
         }
 

@@ -71,7 +71,7 @@ public final class EarlyFileSearch {
                 && request.isFor(state)
                 && !state.sequencerAddress().isEmpty()
                 && !table.head().leads(state)
-                && state.files().liveFiles() > 0
+                && !state.files().isEmpty()
                 && request.change().addCount() <= FileSearch.FEW_PATHS
                 && RequiredFiles.mayNeedLook(request, state)
                 && passedCommits.getAndDecrement() <= 0;

@@ -37,6 +37,7 @@ public final class KeySearch {
     private final long firstSlot;
     private final Set<RunId> asked = new HashSet<>();
     private List<AbsentKeys> absent = List.of();
+    private List<DatedRun> searched = List.of();
     private @Nullable Receipt saved;
     private @Nullable Receipt lasted;
     private boolean mayBeLost;
@@ -151,7 +152,11 @@ public final class KeySearch {
         return lasted;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private void searchRuns(Layout layout) {
+        if (layout.keys() == searched) {
+            return;
+        }
         for (DatedRun keys : layout.keys()) {
             boolean isTooOld = LastingKeys.include(keys) && keys.newestSlot() < firstSlot;
             KeyBatch sought = LastingKeys.include(keys) ? lasting : batch;
@@ -173,5 +178,6 @@ public final class KeySearch {
                 asked.add(keys.id());
             }
         }
+        searched = layout.keys();
     }
 }

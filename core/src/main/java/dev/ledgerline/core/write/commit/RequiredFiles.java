@@ -61,7 +61,7 @@ final class RequiredFiles {
         String stated = statedIn(state);
         boolean isStated = "true".equals(stated);
         boolean isExempt =
-                exemptPaths.addAndGet(-pathsOf(change)) > 0 || state.files().liveFiles() == 0;
+                exemptPaths.addAndGet(-pathsOf(change)) > 0 || state.files().isEmpty();
         // A receiver that has yet to hear of the property vouches for placeholders without a look.
         boolean onlyPlaceholders =
                 isStated && change.addCount() > 0 && request.options().sender().sawFiles();

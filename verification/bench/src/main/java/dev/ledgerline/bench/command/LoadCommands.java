@@ -61,7 +61,8 @@ final class LoadCommands {
 
         @Override
         final ClusterSettings complete(ClusterSettings settings) {
-            List<Fault> parsed = (faults.isEmpty() ? usualFaults(load.settings()) : faults).stream().map(Fault::parse).toList();
+            List<Fault> parsed = (faults.isEmpty() ? usualFaults(load.settings()) : faults)
+                    .stream().map(Fault::parse).toList();
             Duration total = load.settings().total();
             if (parsed.stream()
                     .anyMatch(fault -> Objects.requireNonNullElse(fault.until(), fault.at())

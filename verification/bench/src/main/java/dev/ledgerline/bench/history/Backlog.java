@@ -43,8 +43,8 @@ public final class Backlog {
 
     private long unansweredAt(long second) {
         return commits.stream()
-                .filter(seen ->
-                        seen.dueMicros() <= second * SECOND && (seen.endMicros() > second * SECOND || !seen.succeeded()))
+                .filter(seen -> seen.dueMicros() <= second * SECOND
+                        && (seen.endMicros() > second * SECOND || !seen.succeeded()))
                 .count();
     }
 }
