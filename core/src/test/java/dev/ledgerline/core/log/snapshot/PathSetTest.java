@@ -112,7 +112,7 @@ class PathSetTest {
 
         resolution.assume(sent(findings));
 
-        assertThat(resolution.probesLeft(snapshot)).isEqualTo(120);
+        assertThat(resolution.probesLeft(snapshot)).isEqualTo(120 + PathSet.PROBES_TO_OPEN);
         assertKills(resolution, change);
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.bench.history;
 import dev.ledgerline.bench.Lines;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 
@@ -35,7 +36,7 @@ public final class Backlog {
                 "Commits were over %d s behind for %d s%s (%s: %d s at most)",
                 FAR_BEHIND_SECONDS,
                 late.getCount(),
-                late.getCount() == 0 ? "" : ", by up to %,d".formatted(late.getMax()),
+                late.getCount() == 0 ? "" : String.format(Locale.ROOT, ", by up to %,d", late.getMax()),
                 isMet ? "met" : "missed",
                 ALLOWED_SECONDS);
         return isMet;

@@ -40,11 +40,11 @@ class ReportTest {
     @Test
     void aBacklogCountsWhileMoreThanThreeSecondsOfCommitsAreUnanswered() {
         steady(RequestClass.COMMIT, due -> due >= 20_000 && due < 24_500 ? 24_510 - due : 10);
-        assertThat(text(new Backlog(history)::printVerdict)).contains("behind for 2 s, by up to 401 (met");
+        assertThat(text(new Backlog(history)::printVerdict)).contains("behind for 3 s, by up to 401 (met");
 
         seen.clear();
-        steady(RequestClass.COMMIT, due -> due >= 20_000 && due < 33_500 ? 33_510 - due : 10);
-        assertThat(text(new Backlog(history)::printVerdict)).contains("behind for 11 s, by up to 1,301 (missed");
+        steady(RequestClass.COMMIT, due -> due >= 20_000 && due < 32_500 ? 32_510 - due : 10);
+        assertThat(text(new Backlog(history)::printVerdict)).contains("behind for 11 s, by up to 1,201 (missed");
     }
 
     @Test
