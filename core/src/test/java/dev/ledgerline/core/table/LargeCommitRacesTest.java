@@ -103,6 +103,28 @@ class LargeCommitRacesTest {
     }
 
     @Test
+    void aSmallCommitThatOneOfManyRunsOvertakesSearchesThemOutsideTheSerialStep() {
+        node.append(1);
+        Change small = node.stored(adding(1, "-small"));
+        Change many = Change.concat(IntStream.range(0, 200)
+                .mapToObj(i -> node.stored(adding(2, "-" + i)))
+                .toList());
+        List<StoreStep> inDraft = new ArrayList<>();
+        node.pauseAt(step -> step.name().endsWith(".use"), () -> {
+            node.table().commit(many, CommitOptions.NONE);
+            node.resources.resources().cache().clear();
+            node.store.onEveryStep(step -> {
+                if (isCalledFrom("PathSet") && isCalledFrom("Draft")) {
+                    inDraft.add(step);
+                }
+            });
+        });
+
+        assertThat(node.table().commit(small, CommitOptions.NONE)).isEqualTo(3);
+        assertThat(inDraft).isEmpty();
+    }
+
+    @Test
     void oneWhoseReadHasExpiredIsToldSo() {
         node.outliveRetention();
 

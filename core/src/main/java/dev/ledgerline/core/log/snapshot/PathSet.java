@@ -42,6 +42,9 @@ public final class PathSet {
     /** Reading and merging a key takes about as long as trying so many in a filter. */
     private static final int PROBES_PER_MERGED_KEY = 8;
 
+    /** Opening a run takes about as long as so many. For a small commit that is nearly all, and a merge brings hundreds. */
+    static final int PROBES_TO_OPEN = 150;
+
     private final Storage storage;
     private final List<MaskedRun> sources;
     private final long size;
@@ -128,7 +131,7 @@ public final class PathSet {
     }
 
     private long probesFor(List<RunRef> targets) {
-        return isCheaperFrom(targets) ? probesFrom(targets) : size * targets.size();
+        return isCheaperFrom(targets) ? probesFrom(targets) : (size + PROBES_TO_OPEN) * targets.size();
     }
 
     /** Reads nothing, so it cannot tell which rows are dead. */
