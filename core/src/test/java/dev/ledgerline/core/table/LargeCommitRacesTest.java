@@ -51,27 +51,39 @@ class LargeCommitRacesTest {
     }
 
     @Test
-    void compactionsAndOtherLargeCommitsWaitForItWhileSmallCommitsAndCheckpointsGoOn() throws InterruptedException {
+    void compactionsWaitForItWhileSmallCommitsAndCheckpointsGoOn() throws InterruptedException {
         node.append(27);
         Thread compaction = new Thread(node.ledger::compactDue);
-        Proposal second = needing(1, round -> {});
-        Thread other = new Thread(() -> sequencer().submitLarge(second));
         long before = storedRuns();
-        Proposal first = needing(2, round -> {
+
+        sequencer().submitLarge(needing(2, round -> {
             if (round == 2) {
-                List.of(compaction, other).forEach(LargeCommitRacesTest::runUntilItWaits);
+                runUntilItWaits(compaction);
                 node.append(3);
                 assertThat(storedRuns()).isEqualTo(before + 1);
+            }
+        }));
+        compaction.join();
+
+        assertThat(storedRuns()).isLessThan(before);
+        node.assertCurrent();
+    }
+
+    @Test
+    void anotherLargeCommitWaitsForIt() throws InterruptedException {
+        node.append(1);
+        Proposal second = needing(1, round -> {});
+        Thread other = new Thread(() -> sequencer().submitLarge(second));
+        Proposal first = needing(2, round -> {
+            if (round == 2) {
+                runUntilItWaits(other);
             }
         });
 
         sequencer().submitLarge(first);
-        compaction.join();
         other.join();
 
         assertThat(decided).containsExactly(first, second);
-        assertThat(storedRuns()).isLessThan(before);
-        node.assertCurrent();
     }
 
     @Test
