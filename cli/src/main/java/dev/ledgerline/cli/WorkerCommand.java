@@ -4,6 +4,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.CoordinatorOptions;
 import dev.ledgerline.command.LocalOptions;
+import dev.ledgerline.command.StatementHandler;
+import dev.ledgerline.command.StatementWorker;
 import dev.ledgerline.command.TaskHandler;
 import dev.ledgerline.command.Worker;
 import dev.ledgerline.core.disk.Resources;
@@ -54,7 +56,11 @@ final class WorkerCommand implements Callable<Integer> {
             resources.disk().close();
         }));
         try (LedgerlineClient client = coordinators.connect();
-                Worker worker = new Worker(client, resources, handlers)) {
+                Worker worker = new Worker(client, resources, handlers);
+                StatementWorker unusedStatements = StatementWorker.start(
+                        client,
+                        ServiceLoader.load(StatementHandler.class).findFirst().orElseThrow(),
+                        tasks + 1)) {
             LoggerFactory.getLogger(WorkerCommand.class).info("Taking tasks from {}", coordinators.urls());
             CompletionService<Integer> loops = new ExecutorCompletionService<>(Executors.newFixedThreadPool(tasks));
             for (int i = 0; i < tasks; i++) {

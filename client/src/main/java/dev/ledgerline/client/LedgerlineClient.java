@@ -102,6 +102,13 @@ public final class LedgerlineClient implements AutoCloseable {
         table(lease.table()).merge(lease.id()).renewLease(lease.task());
     }
 
+    /** The desk of each coordinator that is known now, for a worker with this id of its own. */
+    public List<StatementDesk> statementDesks(String worker) {
+        return transport.lines().stream()
+                .map(line -> new StatementDesk(line, worker))
+                .toList();
+    }
+
     /** Closes all connections. Calls in flight fail. */
     @Override
     public void close() {

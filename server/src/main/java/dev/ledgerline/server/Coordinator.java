@@ -8,6 +8,7 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Maintenance;
+import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.HttpListener;
 import dev.ledgerline.server.http.Route;
@@ -53,6 +54,7 @@ public final class Coordinator implements AutoCloseable {
     private final Ledger ledger;
     private final Maintenance maintenance;
     private final VersionWatch watch;
+    private final StatementBoard statements = new StatementBoard();
     private final Readiness readiness;
     private final Deque<AutoCloseable> parts;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -99,7 +101,7 @@ public final class Coordinator implements AutoCloseable {
         Vitals vitals = new Vitals(resources, admission, listener::connections);
         Monitor monitor = new Monitor(requests, vitals, ledger, url, ledger.location());
         routes = Stream.of(
-                        Api.routes(ledger, resources, admission, watch, samples),
+                        Api.routes(ledger, resources, admission, watch, samples, statements),
                         standing.routes(),
                         new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
                         new MemberRoutes(ledger, shares, admission).routes(),
@@ -129,6 +131,7 @@ public final class Coordinator implements AutoCloseable {
         readiness.start();
         ticker.every(Readiness.TICK, readiness::tick);
         ticker.every(Duration.ofMillis(50), watch::poll);
+        ticker.every(StatementBoard.TICK, statements::tick);
         ticker.every(Monitor.SAMPLE_PERIOD, monitor::sample);
         ticker.every(Duration.ofSeconds(1), () -> rates.sample(ledger.statusOfAwake()));
         if (tokens != null) {
@@ -166,6 +169,7 @@ public final class Coordinator implements AutoCloseable {
         closeNow(readiness);
         listener.refuseNewRequests();
         watch.stop();
+        statements.stop();
         long unfinished = listener.awaitRequests(DRAIN_TIME);
         closeNow(maintenance);
         ledger.resign();

@@ -5,6 +5,7 @@ import dev.ledgerline.api.ServerTiming;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** Sends requests to a set of coordinators until one of them serves each. Thread-safe. */
@@ -71,6 +72,14 @@ public final class Transport implements AutoCloseable {
     /** For replies that say nothing but that all went well. */
     public void send(Request request) {
         send(request, Response::status);
+    }
+
+    /** One to each coordinator that is known now. */
+    public List<DirectLine> lines() {
+        return endpoints.all().stream()
+                .map(DirectLine::new)
+                .filter(DirectLine::isUsable)
+                .toList();
     }
 
     /** Names a cheap read that shows whether a coordinator is fit to serve this client again. */

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -15,6 +16,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.plan.HeldCondition;
@@ -326,6 +328,34 @@ public final class Merges {
                 RequestAge.requireRemembered(table, merge);
             }
             throw e;
+        }
+    }
+
+    /** The same with an epoch. If that is skipped, the merge ends without a version, as does every repeat. */
+    public CommitResult commitEpoch(String id, CommitOptions stated, String app, long epoch) {
+        CommitRequest.requireShort("app", app);
+        long version = commit(id, stated.withEpoch(app, epoch));
+        return LedgerlineException.afterWriting("The merge was answered with version " + version, () -> {
+            TableState state = table.current();
+            KeySearch search = new KeySearch(storage, CommitRequest.keyOfMerge(parse(id)));
+            Receipt receipt = recovery.around(
+                            state, table::current, head -> Optional.ofNullable(search.findIn(head.layout())))
+                    .orElseThrow(() -> LedgerlineException.busy("its key has been forgotten."));
+            if (state.merge(parse(id)).isPresent()) {
+                endSkipped(id);
+            }
+            return receipt.answer();
+        });
+    }
+
+    private void endSkipped(String id) {
+        try {
+            abandon(id);
+        } catch (LedgerlineException e) {
+            // A conflict says that another request has ended it.
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
         }
     }
 

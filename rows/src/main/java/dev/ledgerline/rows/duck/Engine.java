@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -18,6 +20,7 @@ import java.util.Properties;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
@@ -44,6 +47,7 @@ public final class Engine implements AutoCloseable {
     private final DuckDBConnection connection;
     private final Scratch scratch;
     private final List<String> lists = new ArrayList<>();
+    private List<Path> reach = List.of();
     private int names;
     private boolean streaming;
 
@@ -108,6 +112,32 @@ public final class Engine implements AutoCloseable {
 
     public Scratch scratch() {
         return scratch;
+    }
+
+    /** From now on, and for good, SQL reaches no file outside these folders and the scratch folder. */
+    public void confineTo(List<Path> folders) {
+        reach = Stream.concat(folders.stream().filter(Files::isDirectory), Stream.of(scratch.folder()))
+                .map(Engine::realPathOf)
+                .toList();
+        execute("SET allowed_directories = [%s]; SET enable_external_access = false"
+                .formatted(Sql.list(reach, folder -> Sql.text(folder.toString()))));
+    }
+
+    /** For a confined engine: the file itself, or a copy if a link leads to it from beyond those folders. */
+    public Path withinReach(Path file) {
+        try {
+            return reach.stream().anyMatch(realPathOf(file)::startsWith) ? file : Files.copy(file, scratch.newPath());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Path realPathOf(Path path) {
+        try {
+            return path.toRealPath();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A name for a table or variable. No Ledgerline table can have it. */

@@ -35,7 +35,7 @@ public final class Scratch implements AutoCloseable {
     private final FileChannel lock;
     private final AtomicInteger names = new AtomicInteger();
 
-    Scratch() {
+    public Scratch() {
         try {
             folder = Files.createTempDirectory(PARENT, PREFIX);
             lock = FileChannel.open(folder.resolve(LOCK), CREATE_NEW, WRITE);
@@ -48,6 +48,10 @@ public final class Scratch implements AutoCloseable {
     /** A path in the folder that nothing has used yet. */
     public Path newPath() {
         return folder.resolve(Integer.toString(names.incrementAndGet()));
+    }
+
+    Path folder() {
+        return folder;
     }
 
     public long usableBytes() {

@@ -3,13 +3,14 @@ package dev.ledgerline.rows.rewrite;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
+import java.time.Instant;
 
 /** Drops the rows for which a condition is true. */
 record DeleteRule(Selection selection) implements RowRule {
     /** Checks the condition, in the command and again in every worker. */
-    static DeleteRule of(Engine engine, String tableName, TableDefinition table, Work.Delete work) {
-        RowExpression.stopClock(engine, work.now());
-        return new DeleteRule(new Selection(engine, tableName, table, work.where()));
+    static DeleteRule of(Engine engine, String tableName, TableDefinition table, String where, Instant now) {
+        RowExpression.stopClock(engine, now);
+        return new DeleteRule(new Selection(engine, tableName, table, where));
     }
 
     @Override

@@ -36,7 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a merge, an update or a delete from its plan to its commit, and starts again after a conflict.
+ * Takes a merge, an update or a delete from its plan to its last result, has the caller finish it, and starts
+ * again after a conflict.
  *
  * <p>Workers lease tasks from the first onwards, and this process takes them from the other end. Where they meet, a
  * task may be done twice, which is cheaper than waiting to see whether its worker is alive.
@@ -81,11 +82,11 @@ final class MergeDriver {
     }
 
     /** @param where holds for every row that the work may touch */
-    RewriteReport change(String operation, String where, Work work) {
+    <T> T change(String where, Work work, Function<PreparedMerge, T> finish) {
         Store store = store();
         return repeat(() -> {
             TableInfo read = withSameColumns(table.describe());
-            return complete(store, read, open(read, operation, where, work), work, staging -> {});
+            return finish.apply(complete(store, read, open(read, where, work), work, staging -> {}));
         });
     }
 
@@ -96,11 +97,15 @@ final class MergeDriver {
      * @param where is asked at each attempt, since key sets expire
      * @param workOn makes the work, given the source's name in the store
      */
-    RewriteReport upsert(Supplier<String> where, Path rows, Function<String, Work.Upsert> workOn) {
+    <T> T withSource(
+            Supplier<String> where,
+            Path rows,
+            Function<String, Work.WithSource> workOn,
+            Function<PreparedMerge, T> finish) {
         Store store = store();
         WriteNotes notes = new WriteNotes(store, Platform.system());
         return repeat(() -> {
-            Work.Upsert work = workOn.apply(Staging.newSourceName());
+            Work.WithSource work = workOn.apply(Staging.newSourceName());
             List<String> source = List.of(work.source());
             List<String> noteNames = new ArrayList<>();
             Runnable storeSource = () -> {
@@ -113,15 +118,15 @@ final class MergeDriver {
             MergeInfo opened;
             try {
                 read = withSameColumns(table.describe());
-                opened = open(read, Work.UPSERT, Cores.await(sendKeys), work);
+                opened = open(read, Cores.await(sendKeys), work);
             } catch (LedgerlineException e) {
                 discard(source, () -> notes.withdraw(noteNames));
                 throw e;
             }
-            return complete(store, read, opened, work, staging -> {
+            return finish.apply(complete(store, read, opened, work, staging -> {
                 staging.announce(tableId, read.version(), source);
                 notes.withdraw(noteNames);
-            });
+            }));
         });
     }
 
@@ -144,7 +149,7 @@ final class MergeDriver {
         return read;
     }
 
-    private RewriteReport repeat(Supplier<RewriteReport> merge) {
+    private <T> T repeat(Supplier<T> merge) {
         for (int attempt = 1; ; attempt++) {
             long start = System.nanoTime();
             try {
@@ -163,7 +168,7 @@ final class MergeDriver {
         }
     }
 
-    private MergeInfo open(TableInfo read, String operation, String where, Work work) {
+    private MergeInfo open(TableInfo read, String where, Work work) {
         int tasks = options.tasks() != 0
                 ? options.tasks()
                 : countTasks(PlanRequest.where(where).at(At.version(read.version())));
@@ -172,7 +177,7 @@ final class MergeDriver {
         return table.openMerge((read.definition().packsInTurns() ? request : request.withReadVersion(read.version()))
                 .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
                 .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
-                .withOperation(operation)
+                .withOperation(work.operation())
                 .withMergeKey(
                         work instanceof Work.Upsert upsert
                                 ? MergeKey.of(upsert.keys())
@@ -180,7 +185,7 @@ final class MergeDriver {
                 .withAuthor(options.author()));
     }
 
-    private RewriteReport complete(
+    private PreparedMerge complete(
             Store store, TableInfo described, MergeInfo opened, Work work, Consumer<Staging> prepare) {
         MergeClient merge = table.merge(opened.id());
         Staging staging = new Staging(store, opened.id());
@@ -199,27 +204,26 @@ final class MergeDriver {
                         : e;
             }
             Task.Counts total = addUp(staging, opened.tasks());
-            boolean changes = total.matchedRows() + total.insertedRows() > 0;
-            return new RewriteReport(
-                    changes
-                            ? merge.commit(
-                                    start, read.definition().writesDeletionVectors() && total.rowsReliedOn() == 0)
-                            : read.version(),
+            RewriteReport report = new RewriteReport(
+                    read.version(),
                     opened.files(),
                     total.rewrittenFiles(),
                     total.matchedRows(),
                     total.deletedRows(),
                     total.insertedRows(),
                     opened.tasks());
-        } finally {
+            boolean byRow = read.definition().writesDeletionVectors() && total.rowsReliedOn() == 0;
+            return new PreparedMerge(merge, report, start, byRow, () -> cleanUp(merge));
+        } catch (RuntimeException | Error e) {
             cleanUp(merge);
+            throw e;
         }
     }
 
     /** Vacuum takes the source of a command that was paused for a day before it had withdrawn its note. */
     private boolean hasLostSource(MergeInfo opened, Work work) {
-        return work instanceof Work.Upsert upsert
-                && store().size(upsert.source()) < 0
+        return work instanceof Work.WithSource bringing
+                && store().size(bringing.source()) < 0
                 && Sweep.isOpen(table, opened.id());
     }
 

@@ -15,4 +15,9 @@ public record RewriteReport(
         long matchedRows,
         long deletedRows,
         long insertedRows,
-        int tasks) {}
+        int tasks) {
+    RewriteReport at(long committed) {
+        return new RewriteReport(
+                committed, plannedFiles, rewrittenFiles, matchedRows, deletedRows, insertedRows, tasks);
+    }
+}

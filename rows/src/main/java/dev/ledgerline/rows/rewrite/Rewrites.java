@@ -17,15 +17,22 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.Function;
 
-/** Prepares merges, updates and deletes of one table: checks what the user gave, and derives the condition to plan by. */
+/**
+ * Prepares merges, overwrites, updates and deletes of one table: checks what the user gave, and derives the condition to
+ * plan by. Where a method takes {@code finish}, that owns each attempt's merge, and its conflict starts another.
+ */
 public final class Rewrites {
     private final TableClient table;
     private final TableDefinition definition;
     private final MergeDriver driver;
 
     public Rewrites(LedgerlineClient client, String name, RewriteOptions options) {
-        TableInfo info = client.table(name).describe();
+        this(client, name, client.table(name).describe(), options);
+    }
+
+    Rewrites(LedgerlineClient client, String name, TableInfo info, RewriteOptions options) {
         table = client.table(name).withId(info.id()).withDeletionVectors();
         definition = info.definition();
         // Such a change may plan no file, and so would never be refused by the coordinator.
@@ -34,28 +41,66 @@ public final class Rewrites {
     }
 
     public RewriteReport delete(String where) {
+        return delete(where, PreparedMerge::commit);
+    }
+
+    <T> T delete(String where, Function<PreparedMerge, T> finish) {
         Work.Delete work = new Work.Delete(where, now());
         String condition;
         try (Engine engine = Engine.open()) {
-            condition = DeleteRule.of(engine, table.name(), definition, work)
+            engine.confineTo(List.of());
+            condition = DeleteRule.of(engine, table.name(), definition, where, work.now())
                     .selection()
                     .scanCondition();
         }
-        return driver.change(Work.DELETE, condition, work);
+        return driver.change(condition, work, finish);
     }
 
     public RewriteReport update(List<Assignment> set, String where) {
+        return update(set, where, PreparedMerge::commit);
+    }
+
+    <T> T update(List<Assignment> set, String where, Function<PreparedMerge, T> finish) {
         Work.Update work = new Work.Update(set, where, now());
         String condition;
         try (Engine engine = Engine.open()) {
+            engine.confineTo(List.of());
             condition = new UpdateRule(engine, table.name(), definition, work)
                     .selection()
                     .scanCondition();
         }
-        return driver.change(Work.UPDATE, condition, work);
+        return driver.change(condition, work, finish);
+    }
+
+    /** Replaces the rows that meet the condition by those of the file, which must all meet it. */
+    <T> T overwrite(Path file, String where, TextOptions text, Function<PreparedMerge, T> finish) {
+        try (Engine engine = Engine.open()) {
+            String rows = Source.read(engine, definition, List.of(file), text).run(engine::keep);
+            engine.confineTo(List.of());
+            Instant now = now();
+            Selection selection =
+                    DeleteRule.of(engine, table.name(), definition, where, now).selection();
+            String condition = selection.scanCondition();
+            long strays = selection.countOthers("FROM " + rows);
+            if (strays > 0) {
+                throw LedgerlineException.badRequest("The condition is false or null for " + strays
+                        + " of the new rows, so a repeat of this overwrite would double them. Nothing was written.");
+            }
+            return driver.withSource(
+                    () -> condition, stage(engine, rows), name -> new Work.Overwrite(name, where, now), finish);
+        }
     }
 
     public RewriteReport merge(Path file, List<String> keyNames, MergeClauses clauses, TextOptions text) {
+        return merge(file, keyNames, clauses, text, PreparedMerge::commit);
+    }
+
+    <T> T merge(
+            Path file,
+            List<String> keyNames,
+            MergeClauses clauses,
+            TextOptions text,
+            Function<PreparedMerge, T> finish) {
         List<Field> keys = keyNames.stream()
                 .map(name -> Source.column(definition, name))
                 .distinct()
@@ -72,26 +117,33 @@ public final class Rewrites {
                     : text;
             MergeSource source = MergeSource.read(
                     engine, definition, file, read, keys, clauses.newestBy(), conditions.sourceColumns());
+            // So far, the conditions have only been parsed.
+            engine.confineTo(List.of());
             String rows = source.rows();
             // An empty file may lack the columns that the conditions name.
             MergeClauses applied = source.isEmpty() ? MergeClauses.UPSERT : clauses;
             if (!source.isEmpty()) {
                 conditions.requireFit(engine, definition, rows);
             }
-            Path staged = engine.scratch().newPath();
-            engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
-            WrittenFile.finish(staged);
-            return driver.upsert(
+            return driver.withSource(
                     () -> KeyCondition.send(engine, rows, keys, table, definition),
-                    staged,
+                    stage(engine, rows),
                     name -> new Work.Upsert(
                             name,
                             names(keys),
                             names(source.columns()),
                             GivenFields.paths(definition.schema()),
                             applied,
-                            now));
+                            now),
+                    finish);
         }
+    }
+
+    private static Path stage(Engine engine, String rows) {
+        Path staged = engine.scratch().newPath();
+        engine.execute("COPY " + rows + " TO " + Sql.text(staged.toString()) + " (FORMAT parquet)");
+        WrittenFile.finish(staged);
+        return staged;
     }
 
     private static Instant now() {

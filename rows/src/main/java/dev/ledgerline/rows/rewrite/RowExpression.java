@@ -30,7 +30,7 @@ record RowExpression(String sql, JsonNode tree) {
                     role + " cannot hold a subquery or a window, because each task sees only its own files. "
                             + "Query the values first, and list them with IN or merge them.");
         }
-        requireRepeatable(engine, tree.findValuesAsText("function_name"), role);
+        UsableFunctions.require(engine, tree.findValuesAsText("function_name"), role);
         return new RowExpression(sql, tree);
     }
 
@@ -100,19 +100,5 @@ record RowExpression(String sql, JsonNode tree) {
     boolean usesBare(String name) {
         return names().stream().anyMatch(parts -> parts.size() == 1 && name.equalsIgnoreCase(parts.get(0)))
                 || tree.findValuesAsText("schema").stream().anyMatch(name::equalsIgnoreCase);
-    }
-
-    private static void requireRepeatable(Engine engine, List<String> functions, String role) {
-        if (functions.isEmpty()) {
-            return;
-        }
-        List<String> unstable = engine.list(
-                "SELECT function_name FROM duckdb_functions() WHERE stability = 'VOLATILE' AND function_name IN (%s)"
-                        .formatted(Sql.list(functions, name -> "lower(" + Sql.text(name) + ")")),
-                row -> row.getString(1));
-        if (!unstable.isEmpty()) {
-            throw LedgerlineException.badRequest(
-                    role + " must give the same answer every time, which " + unstable.get(0) + "() does not.");
-        }
     }
 }

@@ -60,6 +60,11 @@ final class Selection {
                 .formatted(FileScan.ROW_ID, scan, among(row)));
     }
 
+    /** How many rows of a query with the table's columns are not selected. */
+    long countOthers(String rows) {
+        return engine.number("SELECT (SELECT count(*) FROM (%s)) - count(*) FROM (%s)".formatted(rows, among(rows)));
+    }
+
     private String among(String rows) {
         return "SELECT 1 FROM (%s) AS %s WHERE %s".formatted(rows, Sql.name(tableName), condition);
     }

@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.action.NoteNames;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.staging.WriteNotes;
@@ -53,8 +54,13 @@ final class Staging {
         return FOLDER + "source-" + UUID.randomUUID() + ".parquet";
     }
 
-    static boolean isSourceName(String path) {
-        return path.matches(FOLDER + "source-[-\\p{XDigit}]+\\.parquet");
+    /** Any writer can name a source, and a worker reads it with its own rights. */
+    static String requireSourceName(String path) {
+        if (!path.matches(FOLDER + "source-[-\\p{XDigit}]+\\.parquet")) {
+            throw LedgerlineException.badRequest(
+                    "A merge's source must be a file that the command has staged in the table's folder.");
+        }
+        return path;
     }
 
     /** Lists objects for {@link Sweep}, and for vacuum in case no command sweeps again. A task does so before it stores them. */

@@ -20,11 +20,13 @@ import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One attempt at one task of a merge, an update or a delete. It first reads only the columns that decide a match, then rewrites
@@ -124,22 +126,43 @@ public final class Task {
     /** @param read the table at the merge's read version, or at a later one if that has expired */
     static void run(TableClient table, TableInfo read, MergeInfo merge, Work work, int number) {
         try (Engine engine = Engine.open()) {
+            engine.confineTo(Stream.of(read.location(), read.root())
+                    .filter(folder -> folder != null && !TableFolder.isRemote(folder))
+                    .map(Path::of)
+                    .toList());
             Task task = new Task(engine, table.merge(merge.id()), read, merge.readVersion());
             if (work instanceof Work.Upsert upsert) {
                 task.upsert(upsert, number, merge.tasks());
             } else if (work instanceof Work.Update update) {
                 task.rewrite(new UpdateRule(engine, table.name(), task.table, update), number);
+            } else if (work instanceof Work.Overwrite overwrite) {
+                task.rewrite(
+                        DeleteRule.of(engine, table.name(), task.table, overwrite.where(), overwrite.now()), number);
+                if (number == merge.tasks() - 1) {
+                    task.insert(overwrite);
+                }
             } else {
-                task.rewrite(DeleteRule.of(engine, table.name(), task.table, (Work.Delete) work), number);
+                Work.Delete delete = (Work.Delete) work;
+                task.rewrite(DeleteRule.of(engine, table.name(), task.table, delete.where(), delete.now()), number);
             }
             task.handIn(number);
         }
     }
 
+    private Path fetchSource(Work.WithSource work) {
+        return folder.fetch(List.of(DataFile.of(work.source(), 0)), engine.scratch())
+                .get(0)
+                .path();
+    }
+
+    private void insert(Work.Overwrite work) {
+        String rows =
+                "FROM read_parquet(" + engine.fileList(List.of(fetchSource(work))) + ", hive_partitioning = false)";
+        insertedRows = store(FileWriter.requireRows(writer.write(rows), engine.number("SELECT count(*) " + rows)));
+    }
+
     private void upsert(Work.Upsert work, int number, int tasks) {
-        LocalFile source = folder.fetch(List.of(DataFile.of(work.source(), 0)), engine.scratch())
-                .get(0);
-        UpsertRule rule = new UpsertRule(engine, table, work, source.path());
+        UpsertRule rule = new UpsertRule(engine, table, work, fetchSource(work));
         rewrite(rule, number);
         rowsReliedOn = rule.rowsReliedOn();
         if (number < tasks - 1) {
@@ -246,7 +269,9 @@ public final class Task {
         files.sort(FileScan.ARRIVAL);
         for (List<DataFile> some : TableFolder.batches(files)) {
             List<LocalFile> batch = folder.fetch(some, engine.scratch());
-            action.accept(batch);
+            action.accept(batch.stream()
+                    .map(file -> new LocalFile(file.entry(), engine.withinReach(file.path()), file.location()))
+                    .toList());
             folder.release(batch);
         }
     }

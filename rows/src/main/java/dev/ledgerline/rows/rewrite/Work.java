@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Json;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.source.GivenFields;
 import java.time.Instant;
 import java.util.List;
@@ -14,21 +13,31 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = Work.KIND)
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Work.Upsert.class, name = "merge"),
+    @JsonSubTypes.Type(value = Work.Overwrite.class, name = "overwrite"),
     @JsonSubTypes.Type(value = Work.Update.class, name = "update"),
     @JsonSubTypes.Type(value = Work.Delete.class, name = "delete")
 })
 sealed interface Work {
     String KIND = "rows";
     String UPSERT = "merge";
+    String OVERWRITE = "overwrite";
     String UPDATE = "update";
     String DELETE = "delete";
 
     /** What history calls the commits of such work. */
+    default String operation() {
+        return toJson().path(KIND).asText();
+    }
+
+    /** Work that brings rows. */
+    sealed interface WithSource extends Work {
+        /** The object that holds them, under the table's folder. */
+        String source();
+    }
 
     /**
      * Changes matched rows and inserts the others, as far as its clauses say.
      *
-     * @param source the object that holds the new rows, under the table's folder
      * @param columns those that the source has; a matched row keeps its other values
      * @param fields the paths that each row's mask of {@link GivenFields} covers, or null if the rows have no mask
      */
@@ -39,7 +48,10 @@ sealed interface Work {
             @Nullable List<String> fields,
             MergeClauses clauses,
             Instant now)
-            implements Work {}
+            implements WithSource {}
+
+    /** Drops the rows that match, and inserts the source's, which have all of the table's columns. */
+    record Overwrite(String source, String where, Instant now) implements WithSource {}
 
     /** Sets fields of the rows that match. */
     record Update(List<Assignment> set, String where, Instant now) implements Work {}
@@ -57,10 +69,8 @@ sealed interface Work {
 
     static Work of(JsonNode json) {
         Work work = Json.mapper().convertValue(json, Work.class);
-        // Any writer can state the work, and a worker reads the source with its own rights.
-        if (work instanceof Upsert upsert && !Staging.isSourceName(String.valueOf(upsert.source()))) {
-            throw LedgerlineException.badRequest(
-                    "A merge's source must be a file that the command has staged in the table's folder.");
+        if (work instanceof WithSource bringing) {
+            Staging.requireSourceName(String.valueOf(bringing.source()));
         }
         return work;
     }

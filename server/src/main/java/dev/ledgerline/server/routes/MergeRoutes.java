@@ -33,7 +33,11 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 Route.of("listMerges", "GET " + MERGES, Role.READ, this::list),
                 Route.of("describeMerge", "GET " + MERGE, Role.READ, this::describe),
                 Route.of("abandonMerge", "DELETE " + MERGE, Role.WRITE, this::abandon),
-                Route.of("commitMerge", "POST " + MERGE + "/commit?storedAfter&byRow", Role.WRITE, this::commit),
+                Route.of(
+                        "commitMerge",
+                        "POST " + MERGE + "/commit?storedAfter&byRow&app&epoch",
+                        Role.WRITE,
+                        this::commit),
                 Route.of("readTask", "GET " + TASK + "?stats&statsColumns", Role.READ, this::readTask),
                 Route.of("putResult", "PUT " + TASK + "/result?schemaVersion", Role.WRITE, this::putResult),
                 Route.of("renewLease", "POST " + TASK + "/lease", Role.WRITE, this::renewLease),
@@ -82,6 +86,14 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 .withStoredAfter(Tables.storedAfter(exchange))
                 .withByRow(exchange.query().flag("byRow"))
                 .withSender(ClientFeatures.sender(exchange));
+        if (exchange.query().optionalText("app") != null || exchange.query().optionalText("epoch") != null) {
+            String app = exchange.query().text("app");
+            long epoch = exchange.query().number("epoch");
+            exchange.runIn(
+                    lanes.heavy(),
+                    () -> exchange.sendJson(200, merges(exchange).commitEpoch(id(exchange), stated, app, epoch)));
+            return;
+        }
         exchange.runIn(
                 lanes.heavy(),
                 () -> Tables.sendVersion(exchange, 200, merges(exchange).commit(id(exchange), stated)));
