@@ -26,6 +26,7 @@ import ledgerline
 
 LAUNCHER = os.environ["LEDGERLINE"]
 TOKENS = {role: f"{role}-{uuid.uuid4().hex}" for role in ("admin", "write", "read")}
+TEAM_TOKEN = f"team-{uuid.uuid4().hex}"
 
 for _name in [name for name in os.environ if name.startswith(("AWS_", "MINIO_", "LEDGERLINE_"))]:
     del os.environ[_name]
@@ -35,6 +36,14 @@ os.environ.update(AWS_EC2_METADATA_DISABLED="true", LEDGERLINE_TOKEN=TOKENS["adm
 def silence(seconds: float) -> Any:
     """A context in which clients wait so long for a coordinator."""
     return mock.patch("ledgerline._transport._SILENCE_SECONDS", seconds)
+
+
+def eventually(holds: Callable[[], object], seconds: float = 120) -> None:
+    deadline = time.monotonic() + seconds
+    while not holds():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"It did not hold within {seconds} s")
+        time.sleep(0.02)
 
 
 def free_port() -> int:
@@ -56,7 +65,8 @@ class Cluster(unittest.TestCase):
         # Tests count attempts, and a slow machine must add none.
         cls.enterClassContext(silence(300))
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        (cls.folder / "tokens").write_text("".join(f"{role} {token}\n" for role, token in TOKENS.items()))
+        lines = [f"{role} {token}\n" for role, token in TOKENS.items()]
+        (cls.folder / "tokens").write_text("".join([*lines, f"write {TEAM_TOKEN} name=team tables=team.*\n"]))
         cls.store = cls._start_minio() if cls.on_s3 else str(cls.folder / "store")
         _, cls.url = cls.start_coordinator()
         cls.client = ledgerline.connect(cls.url)
@@ -95,6 +105,17 @@ class Cluster(unittest.TestCase):
         process = cls._start(LAUNCHER, "coordinator", "--store", cls.store, "--memory=384m", *options.split())
         assert process.stdout
         return process, next(line for line in process.stdout if "Serving at" in line).split()[-1]
+
+    @classmethod
+    def start_worker(cls, urls: str | None = None) -> subprocess.Popen[str]:
+        """Returns once it has started. It may take a moment more to be heard of."""
+        local = tempfile.mkdtemp(dir=cls.folder)
+        command = (LAUNCHER, "worker", "--coordinator", urls or cls.url, f"--local-dir={local}")
+        process = cls._start(*command, LEDGERLINE_TOKEN=TOKENS["write"])
+        assert process.stdout
+        next(line for line in process.stdout if "Taking tasks" in line)
+        threading.Thread(target=process.stdout.read, daemon=True).start()
+        return process
 
     def command(self, *arguments: str) -> str:
         done = subprocess.run([LAUNCHER, *arguments, "--coordinator", self.url], capture_output=True, text=True)
@@ -142,7 +163,7 @@ class Cluster(unittest.TestCase):
                     self.end_headers()
                     self.wfile.write(body)
 
-            do_POST = do_GET
+            do_POST = do_PUT = do_DELETE = do_GET
 
         return self._serve(Handler)
 

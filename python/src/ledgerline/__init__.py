@@ -1,4 +1,4 @@
-"""Appends to Ledgerline tables, and reads them as Arrow. Start with `connect`."""
+"""Writes Ledgerline tables, and reads them as Arrow. Start with `connect`."""
 
 from .client import Client, connect
 from .errors import (
@@ -10,6 +10,7 @@ from .errors import (
     InternalError,
     LedgerlineError,
     NotFoundError,
+    NoWorkerError,
     OutcomeUnknownError,
     SchemaError,
     SpillCapExceededError,
@@ -17,14 +18,16 @@ from .errors import (
     UnauthorizedError,
     VersionExpiredError,
 )
-from .records import Change, Commit, DataFile
+from .records import Appended, Change, Changed, Commit, DataFile
 from .scan import Scan
 from .table import Table
 
 __all__ = [
+    "Appended",
     "BadRequestError",
     "BusyError",
     "Change",
+    "Changed",
     "Client",
     "Commit",
     "ConflictError",
@@ -33,6 +36,7 @@ __all__ = [
     "ForbiddenError",
     "InternalError",
     "LedgerlineError",
+    "NoWorkerError",
     "NotFoundError",
     "OutcomeUnknownError",
     "Scan",

@@ -1,4 +1,4 @@
-"""Turns what a caller appends into an Arrow table."""
+"""Turns what a caller writes into an Arrow table."""
 
 import sys
 from datetime import date, datetime
@@ -28,6 +28,25 @@ def as_arrow(rows: Any) -> pa.Table:
     except (TypeError, ValueError, OverflowError, pa.ArrowNotImplementedError) as refused:
         raise SchemaError(f"The rows cannot be read as Arrow: {refused}") from refused
     return table
+
+
+def schema_of(given: Any) -> pa.Schema:
+    polars = sys.modules.get("polars")
+    if polars and isinstance(given, polars.LazyFrame):
+        given = given.collect_schema()
+    if polars and isinstance(given, polars.Schema):
+        given = polars.DataFrame(schema=given)
+    if isinstance(given, pa.RecordBatchReader):
+        return given.schema
+    if hasattr(given, "__arrow_c_stream__"):
+        return as_arrow(given).schema
+    try:
+        return pa.schema(given)
+    except (TypeError, ValueError) as refused:
+        raise SchemaError(
+            f"The schema is a {type(given).__name__} that Arrow cannot read as one. Give a schema of Arrow or Polars,"
+            " an Arrow table or a DataFrame."
+        ) from refused
 
 
 def _from_pandas(frame: Any) -> pa.Table:

@@ -2,10 +2,12 @@
 
 import dataclasses
 import threading
+import time
 import urllib.parse
 from typing import Any
 
 from ._transport import Reply, Request, Transport, is_json
+from .errors import BadRequestError
 
 
 def target(route: str, **options: object) -> str:
@@ -14,12 +16,23 @@ def target(route: str, **options: object) -> str:
 
 
 class TableRoutes:
-    def __init__(self, transport: Transport, name: str) -> None:
+    def __init__(self, transport: Transport, name: str, seen: dict[str, str] | None = None) -> None:
+        if not isinstance(name, str) or name in ("", ".", ".."):
+            raise BadRequestError(f"{name!r} is not a table's name.")
+        self._name = name
         self._transport = transport
         self._path = "/v1/tables/" + urllib.parse.quote(name, safe="")
         self._lock = threading.Lock()
-        self._seen: dict[str, str] = {}
-        self.coordinator_millis = 0
+        self._seen = seen or {}
+        self._coordinator_millis = 0
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        with self._lock:
+            return TableRoutes, (self._transport, self._name, dict(self._seen))
+
+    def now_millis(self) -> int:
+        """By the later clock, or the note of a writer whose own is slow would be overdue at once."""
+        return max(time.time_ns() // 1_000_000, self._coordinator_millis)
 
     def describe(self, version: int | None = None) -> dict[str, Any]:
         return dict(self.send(Request("GET", target("", version=version), is_whole=is_json)).json())
@@ -37,7 +50,7 @@ class TableRoutes:
                 self._seen.setdefault("Ledgerline-Table-Id", table_id)
             if position := reply.headers["Ledgerline-Position"]:
                 self._seen["Ledgerline-Position"] = _newer(self._seen.get("Ledgerline-Position", position), position)
-            self.coordinator_millis = int(reply.headers.get("Ledgerline-Time-Ms", 0))
+            self._coordinator_millis = int(reply.headers.get("Ledgerline-Time-Ms", 0))
         return reply
 
 

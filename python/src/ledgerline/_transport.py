@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import itertools
 import json
+import os
 import random
 import re
 import ssl
@@ -34,6 +35,10 @@ class Request:
     before_attempt: Callable[[], None] = lambda: None
     most_bytes: int | None = None
     """No more than this of a successful reply is read."""
+    conflict_lasts: bool = False
+    """Whether a conflict also holds for the copies whose replies were lost."""
+    is_declined: Callable[["Reply"], bool] = lambda reply: False
+    """Such a reply counts only if no other coordinator has a better one."""
 
 
 @dataclass(frozen=True)
@@ -59,6 +64,9 @@ class Transport:
     """Each attempt has a connection of its own, so threads and forked processes may share this."""
 
     def __init__(self, urls: Sequence[str], token: str | None, ca_cert: str | None, retry_seconds: float) -> None:
+        self._arguments = (list(urls), token, ca_cert, retry_seconds)
+        token = (token or os.environ.get("LEDGERLINE_TOKEN", "")).strip()
+        ca_cert = ca_cert or os.environ.get("LEDGERLINE_CA_CERT") or None
         if not urls:
             raise errors.BadRequestError("Give the URL of at least one coordinator, such as http://127.0.0.1:7420.")
         if token and not re.fullmatch(r"[!-~]+", token):
@@ -72,6 +80,10 @@ class Transport:
         self._retry_seconds = retry_seconds
         self._home = random.randrange(len(self._given))
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A token from the environment stays out of the pickle."""
+        return Transport, self._arguments
+
     def send(self, request: Request) -> Reply:
         """Every copy of a write has the same key and headers. Once one may have landed, only success settles it."""
         headers = self._credentials | request.headers
@@ -82,14 +94,15 @@ class Transport:
             return self._repeat(request, headers, setbacks)
         except errors.LedgerlineError as failure:
             unsure = isinstance(failure, errors.InternalError) or any(each.may_have_landed for each in setbacks)
-            if request.is_write and unsure:
+            is_settled = request.conflict_lasts and isinstance(failure, errors.ConflictError)
+            if request.is_write and unsure and not is_settled:
                 raise errors.OutcomeUnknownError(
                     f"The write may have landed. Look at the table's history before you repeat it. {failure}"
                 ) from failure
             raise
 
     def _repeat(self, request: Request, headers: dict[str, str], setbacks: list[_Setback]) -> Reply:
-        deadline = None
+        deadline, declined = None, None
         coordinators = self._coordinators
         count = len(coordinators)
         silence_seconds = _SILENCE_SECONDS
@@ -99,17 +112,21 @@ class Transport:
             url = coordinator.url
             try:
                 reply = self._ask(coordinator, request, headers, silence_seconds + request.wait_seconds)
-                self._home = (index % count) + (AVOID_HEADER in reply.headers)
                 self._learn(coordinator, reply.headers.get(DIGEST_HEADER))
-                return reply
+                if not request.is_declined(reply):
+                    self._home = (index % count) + (AVOID_HEADER in reply.headers)
+                    return reply
+                declined = reply
             except _Setback as setback:
                 setbacks.append(setback)
                 deadline = deadline or time.monotonic() + self._retry_seconds
-                if attempt % count == 0:
-                    if time.monotonic() >= deadline:
-                        break
-                    silence_seconds = min(2 * silence_seconds, 600)
-                    time.sleep(setback.pause_seconds + random.uniform(0, min(0.8, 0.1 * attempt / count)))
+            if attempt % count == 0:
+                if declined:
+                    return declined
+                if deadline and time.monotonic() >= deadline:
+                    break
+                silence_seconds = min(2 * silence_seconds, 600)
+                time.sleep(setbacks[-1].pause_seconds + random.uniform(0, min(0.8, 0.1 * attempt / count)))
         raise errors.BusyError(f"No coordinator served the request. The last was {url.netloc}: {setbacks[-1]}")
 
     def _learn(self, source: Coordinator, digest: str | None) -> None:

@@ -55,6 +55,10 @@ class BusyError(LedgerlineError):
     code = "busy"
 
 
+class NoWorkerError(BusyError):
+    """The change needs a `ledgerline worker`, and none is running."""
+
+
 class OutcomeUnknownError(LedgerlineError):
     """The write may have landed, so a blind repeat may double it."""
 

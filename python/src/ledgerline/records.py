@@ -1,7 +1,31 @@
-"""What a table's log holds."""
+"""What a table's log holds, and what writes return."""
 
 from dataclasses import dataclass, field
 from datetime import datetime
+from typing import Self
+
+
+class Appended(int):
+    """A version. If the append was skipped for its epoch, it is the table's newest."""
+
+    skipped: bool
+
+    def __new__(cls, version: int, skipped: bool = False) -> Self:
+        appended = super().__new__(cls, version)
+        appended.skipped = skipped
+        return appended
+
+
+@dataclass(frozen=True)
+class Changed:
+    """What a merge, overwrite, update or delete did. If it made no version, `version` is the one that it saw."""
+
+    version: int
+    inserted: int = 0
+    updated: int = 0
+    deleted: int = 0
+    skipped: bool = False
+    """Whether its epoch had been committed before."""
 
 
 @dataclass(frozen=True)

@@ -1,22 +1,26 @@
 """One table."""
 
-from collections.abc import Iterator, Sequence
 from datetime import datetime
+from collections.abc import Iterator, Mapping, Sequence
 
 import pyarrow as pa
 
-from . import _append, _log
+from . import _append, _arguments, _log, _overwrite, _statement
 from ._changed_rows import ChangedRows
 from ._input import as_arrow
+from ._rewrite import rewrite
 from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of
 from .errors import BadRequestError
-from .records import Change, Commit, DataFile
+from .records import Appended, Change, Changed, Commit, DataFile
 from .scan import Scan
 
 
 class Table:
-    """Comes from `Client.table`. Threads may share it. Once the table is dropped, calls raise NotFoundError."""
+    """Comes from `Client.table`. Threads may share it, and it can be pickled.
+
+    Once the table is dropped, calls raise NotFoundError.
+    """
 
     def __init__(self, name: str, routes: TableRoutes) -> None:
         self.name = name
@@ -30,15 +34,89 @@ class Table:
 
     def append(
         self, rows: object, *, app: str | None = None, epoch: int | None = None, author: str | None = None
-    ) -> int:
+    ) -> Appended:
         """Commits an Arrow table, or a DataFrame of pandas or Polars, exactly once. Returns the version.
 
-        With `app` and `epoch`, nothing changes if that app has committed this epoch or a later one. The version is
-        then the table's newest, as it is when there are no rows.
+        With `app` and `epoch`, nothing changes if that app has committed this epoch or a later one, and the result is
+        `skipped`. The version is then the table's newest, as it is when there are no rows.
         """
-        if (app is None) != (epoch is None):
-            raise BadRequestError("Give both 'app' and 'epoch', or neither.")
+        _arguments.require_writer(app, epoch, author)
         return _append.append(self._routes, as_arrow(rows), {"app": app, "epoch": epoch, "author": author})
+
+    def overwrite(
+        self,
+        rows: object,
+        where: str | None = None,
+        *,
+        app: str | None = None,
+        epoch: int | None = None,
+        author: str | None = None,
+    ) -> Changed:
+        """Replaces the rows that meet `where`, or all. Each new row must meet it.
+
+        It needs a worker unless `where` only compares partition columns with literals.
+        """
+        _arguments.require_writer(app, epoch, author)
+        new, where = as_arrow(rows), _arguments.optional_sql("where", where)
+        return rewrite(
+            self._routes, lambda table: _overwrite.overwrite(self._routes, table, new, where, author, self.scan), app, epoch
+        )
+
+    def merge(
+        self,
+        rows: object,
+        on: str | Sequence[str],
+        *,
+        update_if: str | None = None,
+        delete_if: str | None = None,
+        insert_if: str | None = None,
+        newest_by: str | Sequence[str] | None = None,
+        app: str | None = None,
+        epoch: int | None = None,
+        author: str | None = None,
+    ) -> Changed:
+        """Updates the rows whose key is among `rows`, and inserts the others, as the command does. It needs a worker.
+
+        The conditions are in DuckDB's SQL, over `source.COLUMN` and `target.COLUMN`.
+        """
+        _arguments.require_writer(app, epoch, author)
+        clauses = {
+            "on": _arguments.names("on", on),
+            "updateIf": _arguments.optional_sql("update_if", update_if),
+            "deleteIf": _arguments.optional_sql("delete_if", delete_if),
+            "insertIf": _arguments.optional_sql("insert_if", insert_if),
+            "newestBy": [] if newest_by is None else _arguments.names("newest_by", newest_by),
+        }
+        if not clauses["on"]:
+            raise BadRequestError("Name at least one key column in 'on'.")
+        new = as_arrow(rows)
+        return rewrite(
+            self._routes, lambda table: _statement.merge(self._routes, table, new, clauses, author), app, epoch
+        )
+
+    def update(
+        self,
+        values: Mapping[str, str],
+        where: str,
+        *,
+        app: str | None = None,
+        epoch: int | None = None,
+        author: str | None = None,
+    ) -> Changed:
+        """Sets columns, or structs' fields such as `box.width`, to expressions in DuckDB's SQL. It needs a worker."""
+        _arguments.require_writer(app, epoch, author)
+        values, where = _arguments.assignments(values), _arguments.sql("where", where)
+        return rewrite(
+            self._routes, lambda table: _statement.update(self._routes, table, values, where, author), app, epoch
+        )
+
+    def delete(
+        self, where: str, *, app: str | None = None, epoch: int | None = None, author: str | None = None
+    ) -> Changed:
+        """Deletes the rows for which a condition in DuckDB's SQL is true. It needs a worker."""
+        _arguments.require_writer(app, epoch, author)
+        where = _arguments.sql("where", where)
+        return rewrite(self._routes, lambda _: _statement.delete(self._routes, where, author), app, epoch)
 
     def scan(
         self,
