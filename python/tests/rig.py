@@ -8,6 +8,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -17,7 +18,7 @@ import uuid
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
-from typing import Any, ClassVar
+from typing import IO, Any, ClassVar
 from unittest import mock
 
 import pyarrow as pa
@@ -72,8 +73,10 @@ class Cluster(unittest.TestCase):
         cls.client = ledgerline.connect(cls.url)
 
     @classmethod
-    def _start(cls, *command: str, **environment: str) -> subprocess.Popen[str]:
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=os.environ | environment)
+    def _start(cls, *command: str, errors: IO[str] | None = None, **environment: str) -> subprocess.Popen[str]:
+        process = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=errors, text=True, env=os.environ | environment
+        )
         cls.enterClassContext(process)
         cls.addClassCleanup(process.kill)
         return process
@@ -109,12 +112,12 @@ class Cluster(unittest.TestCase):
     @classmethod
     def start_worker(cls, urls: str | None = None) -> subprocess.Popen[str]:
         """Returns once it has started. It may take a moment more to be heard of."""
-        local = tempfile.mkdtemp(dir=cls.folder)
-        command = (LAUNCHER, "worker", "--coordinator", urls or cls.url, f"--local-dir={local}")
-        process = cls._start(*command, LEDGERLINE_TOKEN=TOKENS["write"])
-        assert process.stdout
-        next(line for line in process.stdout if "Taking tasks" in line)
-        threading.Thread(target=process.stdout.read, daemon=True).start()
+        local = Path(tempfile.mkdtemp(dir=cls.folder))
+        command = (LAUNCHER, "worker", "--coordinator", urls or cls.url, f"--local-dir={local}/disk")
+        log = cls.enterClassContext((local / "log").open("w"))
+        process = cls._start(*command, errors=log, LEDGERLINE_TOKEN=TOKENS["write"])
+        cls.addClassCleanup(lambda: sys.stderr.write((local / "log").read_text()))
+        eventually(lambda: "Taking tasks" in (local / "log").read_text())
         return process
 
     def command(self, *arguments: str) -> str:

@@ -120,7 +120,7 @@ class ChangesTest(WithWorker):
 
     def test_changed_columns_are_written_under_their_stored_names(self) -> None:
         table = self.filled()
-        self.command("alter", table.name, "--rename-column", "n=weight")
+        self.command("alter", table.name, "--rename-column", "n:weight")
         table.merge(pa.table({"id": [1], "weight": [5]}), "id")
         table.overwrite(pa.table({"id": [3], "day": [TUESDAY], "weight": [6]}), "id = 3")
         self.assertEqual(rows_of(table), [(1, MONDAY, 5), (2, MONDAY, 0), (3, TUESDAY, 6)])

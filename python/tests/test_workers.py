@@ -3,11 +3,10 @@
 import signal
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-import rig
 from test_changes import MONDAY, TUESDAY, WithLoads, loads, rows_of
 
 import ledgerline
@@ -64,34 +63,35 @@ class CrashTest(WithLoads):
         table = self.filled()
         threads = self.enterContext(ThreadPoolExecutor(1))
 
-        def count_up_until_a_merge_is_open(urls: str, worker: subprocess.Popen[str]) -> object:
-            """The worker is then frozen in the middle of the change."""
+        def freeze_in_a_change(urls: str, worker: subprocess.Popen[str]) -> tuple[Future[Changed], Changed]:
+            """Counts up until the worker is caught with its merge open. Returns that change, and its right result."""
             handle = ledgerline.connect(urls).table(table.name)
             handle._routes._transport._home = 0
-            known = self.open_merges(table)
-            slow = "id = 1 AND list_sum(range(n * 0 + 20000000)) > 0"
-            change = threads.submit(handle.update, {"n": "n + 1"}, slow)
-            rig.eventually(lambda: change.done() or any(each not in known for each in self.open_merges(table)))
-            worker.send_signal(signal.SIGSTOP)
-            self.assertFalse(change.done(), change.done() and change.result())
-            return change
+            while True:
+                known, expected = self.open_merges(table), Changed(table.version() + 1, updated=1)
+                change = threads.submit(handle.update, {"n": "n + 1"}, "id = 1 AND list_sum(range(n + 10000000)) > 0")
+                while not change.done():
+                    if any(each not in known and each["missingTasks"] for each in self.open_merges(table)):
+                        worker.send_signal(signal.SIGSTOP)
+                        return change, expected
+                self.assertEqual(change.result(), expected)
 
         first = self.start_worker(f"{self.url},{url}")
         self.await_worker(ledgerline.connect(url))
         with self.subTest("the coordinator"):
-            change = count_up_until_a_merge_is_open(f"{url},{self.url}", first)
+            change, expected = freeze_in_a_change(f"{url},{self.url}", first)
             coordinator.kill()
             first.send_signal(signal.SIGCONT)
-            self.assertEqual(change.result(120), Changed(2, updated=1))
+            self.assertEqual(change.result(120), expected)
             self.await_no_leftovers(table)
 
         with self.subTest("the worker"):
-            change = count_up_until_a_merge_is_open(self.url, first)
+            change, expected = freeze_in_a_change(self.url, first)
             self.start_worker()
             first.kill()
-            self.assertEqual(change.result(120), Changed(3, updated=1))
+            self.assertEqual(change.result(120), expected)
 
-        for version, step in ((4, "_commit"), (5, "Changed")):
+        for version, step in enumerate(["_commit", "Changed"], table.version() + 1):
             with self.subTest(f"the client, at {step}"):
                 call = f"update({{'n': 'n + 1'}}, 'id = 1', app='job', epoch={version})"
                 program = f"import os, ledgerline as l; l._rewrite.{step} = lambda *given: os._exit(9)"
@@ -99,4 +99,4 @@ class CrashTest(WithLoads):
                 self.assertEqual(subprocess.run([sys.executable, "-c", program]).returncode, 9)
                 repeat = table.update({"n": "n + 1"}, "id = 1", app="job", epoch=version)
                 self.assertEqual((repeat.version, repeat.skipped), (version, step == "Changed"))
-        self.assertEqual(rows_of(table)[0], (1, MONDAY, 4))
+        self.assertEqual(rows_of(table)[0], (1, MONDAY, table.version() - 1))

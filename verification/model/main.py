@@ -76,6 +76,7 @@ def main() -> bool:
     chosen = options()
     with Site(chosen.launcher, chosen.folder.resolve()) as site:
         site.start_coordinator()
+        site.start_worker()
         spark = chosen.spark and Shell(site, "spark", chosen.spark)
         judge = judge_for(site, spark, chosen.trino and Shell(site, "trino", chosen.trino))
         if chosen.only:

@@ -33,13 +33,16 @@ def of_partitions(rows: list[Row]) -> list[Overwrite]:
     ]
 
 
+def partition_of(row: Row) -> Filter:
+    value = row[PART.serial]
+    return Filter((Term(PART, "IS NULL", ()) if value is None else Term(PART, "=", (value,)),))
+
+
 def by_condition(rows: list[Row], where: Filter) -> list[Overwrite]:
     """Some have rows outside their condition."""
-    value = rows[0][PART.serial]
-    partition = Filter((Term(PART, "IS NULL", ()) if value is None else Term(PART, "=", (value,)),))
     return [
         Overwrite(clause, given, condition.holds)
-        for condition in (where, partition)
+        for condition in (where, partition_of(rows[0]))
         for given in (rows, [row for row in rows if condition.holds(row)])
         if given
         for clause in (

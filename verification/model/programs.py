@@ -1,4 +1,4 @@
-"""The processes of a run: a coordinator, its commands, and the engines' shells."""
+"""The processes of a run: a coordinator, a worker, commands, and the engines' shells."""
 
 import json
 import os
@@ -34,12 +34,13 @@ class Site(ExitStack):
         output = self.enter_context(log.open("w"))
         options = [f"--store={self.store}", f"--local-dir={self.folder / 'local'}", "--listen=127.0.0.1:0"]
         process = self.start([self.launcher, "coordinator", "--memory=400MiB", *options], stdout=output, stderr=output)
-        deadline = time.monotonic() + PATIENCE_SECONDS
-        while not (address := re.search(r"(http://127\.0\.0\.1:\d+)\D", log.read_text())):
-            if process.poll() is not None or time.monotonic() > deadline:
-                raise FailedError(log.read_text())
-            time.sleep(0.1)
-        self.url = address[1]
+        self.url = _await_match(process, log, r"(http://127\.0\.0\.1:\d+)\D")[1]
+
+    def start_worker(self) -> None:
+        log = self.folder / "worker.log"
+        output = self.enter_context(log.open("w"))
+        command = [self.launcher, "worker", f"--local-dir={self.folder / 'worker'}"]
+        _await_match(self.start(command, stdout=output, stderr=output), log, "Taking tasks")
 
     def start(self, command: list[str], **streams: Any) -> subprocess.Popen[str]:
         process = subprocess.Popen(command, text=True, env=self._environment(), **streams)
@@ -74,6 +75,15 @@ class Site(ExitStack):
 
     def _environment(self) -> dict[str, str]:
         return os.environ | ({"LEDGERLINE_COORDINATOR": self.url} if self.url else {})
+
+
+def _await_match(process: subprocess.Popen[str], log: Path, pattern: str) -> re.Match[str]:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (match := re.search(pattern, log.read_text())):
+        if process.poll() is not None or time.monotonic() > deadline:
+            raise FailedError(log.read_text())
+        time.sleep(0.1)
+    return match
 
 
 class Shell:

@@ -4,6 +4,7 @@ import itertools
 import json
 import re
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -36,6 +37,7 @@ class Steps:
         self.random = Random(seed)
         self.serials = itertools.count(ANCHOR.serial + 1)
         self.ids = itertools.count()
+        self.epochs = itertools.count()
         self.names = (f"t{seed}_{number}" for number in itertools.count())
         self.keys: set[int] = set()
         self.backup: tuple[str, State, set[int]] | None = None
@@ -62,6 +64,7 @@ class Steps:
             others = [self.negate, self.insert_missing, self.merge_in_spark, self.commit_own_file, self.append_again]
             others += [self.merge_events, self.append_folders, self.commit_lost_file]
             others += [self.overwrite_partitions, self.replace_where]
+            others += [self.merge_in_python, self.update_in_python, self.delete_in_python, self.overwrite_in_python]
             self.deck = [*rows, *rows, *columns, self.widen_column, *table, self.recover, self.checkpoint, *others]
             self.deck += [self.age] if self.ages else []
             self.random.shuffle(self.deck)
@@ -204,6 +207,46 @@ class Steps:
         else:
             self._run("delete", "--where", where.sql("duckdb"))
         self._note_rows(row for row in self.table.newest.rows if not where.holds(row))
+
+    def merge_in_python(self) -> None:
+        """One of its matches is deleted, and one left alone."""
+        rows = {row[ID.serial]: row for row in self.table.newest.rows}
+        source = {key: self._row(key) for key in [*self.random.sample(sorted(rows), 4), next(self.ids)]}
+        frame = to_arrow(self.table.newest.columns, list(source.values()))
+        deleted, kept = list(source)[:2]
+        clauses = {"delete_if": f"source.id = {deleted}", "update_if": f"target.id <> {kept}"}
+        self._change_in_python("merge", (frame, ["id"]), clauses, (1, 2, 1))
+        self._note_rows(row for key, row in (rows | source | {kept: rows[kept]}).items() if key != deleted)
+
+    def update_in_python(self) -> None:
+        column, where, rows = (
+            self.random.choice(self.table.newest.columns[1:]),
+            self._some_rows(),
+            self.table.newest.rows,
+        )
+        value = self.random.choice(self._values(column))
+        arguments = {column.name: literal(column.kind, value, "duckdb")}, where.sql("duckdb")
+        self._change_in_python("update", arguments, {}, (0, sum(map(where.holds, rows)), 0))
+        self._note_rows(row | {column.serial: value} if where.holds(row) else row for row in rows)
+
+    def delete_in_python(self) -> None:
+        where, rows = self._some_rows(), self.table.newest.rows
+        self._change_in_python("delete", (where.sql("duckdb"),), {}, (0, 0, sum(map(where.holds, rows))))
+        self._note_rows(row for row in rows if not where.holds(row))
+
+    def overwrite_in_python(self) -> None:
+        """Once by a partition, which the package does itself, and once by any condition, which takes a worker."""
+        for by_partition in (True, False):
+            drawn, rows = [self._row(next(self.ids)) for _ in range(6)], self.table.newest.rows
+            where = overwrites.partition_of(drawn[0]) if by_partition else self._some_rows()
+            columns, new = self.table.newest.columns, list(filter(where.holds, drawn))
+            if len(new) < len(drawn):
+                with suppress(ledgerline.BadRequestError):
+                    self.client.table(self.table.name).overwrite(to_arrow(columns, drawn), where.sql("duckdb"))
+                    raise FailedError("An overwrite took rows outside its condition")
+            counts = len(new), 0, sum(map(where.holds, rows))
+            self._change_in_python("overwrite", (to_arrow(columns, new), where.sql("duckdb")), {}, counts)
+            self._note_rows([*(row for row in rows if not where.holds(row)), *new])
 
     def add_column(self) -> None:
         if name := self._free_name(self.random.choice(["", "", BOX])):
@@ -349,6 +392,25 @@ class Steps:
         print("Python appends", len(rows), "rows")
         self.client.table(self.table.name).append(to_arrow(self.table.newest.columns, rows))
         self._note_rows([*self.table.newest.rows, *rows])
+
+    def _change_in_python(
+        self, call: str, arguments: tuple[Any, ...], options: dict[str, Any], counts: tuple[int, int, int]
+    ) -> None:
+        """`counts` are the rows that it must insert, update and delete. With an epoch, it is then repeated."""
+        epoch = {"app": "model", "epoch": next(self.epochs)} if self.random.random() < 0.5 else {}
+        print("Python:", call, *(each for each in arguments if isinstance(each, str | dict)), options, epoch)
+        table = self.client.table(self.table.name)
+        version = table.version() + bool(epoch or any(counts))
+        expected = [
+            ledgerline.Changed(version, *counts),
+            *([ledgerline.Changed(version, skipped=True)] if epoch else []),
+        ]
+        try:
+            results = [getattr(table, call)(*arguments, **options, **epoch) for _ in expected]
+        except ledgerline.LedgerlineError as error:
+            raise FailedError(str(error)) from error
+        if results != expected:
+            raise FailedError(f"It gave {results}, not {expected}")
 
     def _append_by_iceberg(self) -> None:
         """The catalog lists this version for good, since it holds the app's last epoch."""

@@ -1,7 +1,7 @@
 """One table."""
 
-from datetime import datetime
 from collections.abc import Iterator, Mapping, Sequence
+from datetime import datetime
 
 import pyarrow as pa
 
@@ -59,7 +59,10 @@ class Table:
         _arguments.require_writer(app, epoch, author)
         new, where = as_arrow(rows), _arguments.optional_sql("where", where)
         return rewrite(
-            self._routes, lambda table: _overwrite.overwrite(self._routes, table, new, where, author, self.scan), app, epoch
+            self._routes,
+            lambda table: _overwrite.overwrite(self._routes, table, new, where, author, self.scan),
+            app,
+            epoch,
         )
 
     def merge(

@@ -61,6 +61,8 @@ class PythonPackageIT {
                 "test_table",
                 "test_keys test_members test_scan",
                 "test_vectors test_changed_rows",
+                "test_changes",
+                "test_workers test_client",
                 "test_crc32c test_stores.DirectoryTest",
                 "test_stores.S3Test")) {
             suites.add(python("unittest " + tests));

@@ -3,6 +3,7 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -115,6 +116,22 @@ class MergeRulesTest {
         churn();
         assertThat(merges().commit(id)).isEqualTo(version);
         assertRefused(ErrorCode.CONFLICT, () -> merges().abandon(id));
+    }
+
+    @Test
+    void aMergeWhoseEpochIsSkippedEndsAndNeverTakesEffect() {
+        String first = readyToCommit(MergeRequest.of(PLANNED, 1));
+        String second = readyToCommit(MergeRequest.of(PLANNED, 1));
+        long version = fixture.model.apply(REWRITE);
+
+        for (int copy = 0; copy < 2; copy++) {
+            assertThat(merges().commitEpoch(first, CommitOptions.NONE, "job", 5)).isEqualTo(CommitResult.at(version));
+            assertThat(merges().commitEpoch(second, CommitOptions.NONE, "job", 5))
+                    .isEqualTo(new CommitResult(version, true));
+            assertThat(merges().list()).isEmpty();
+            churn();
+        }
+        fixture.assertVersionsFrom(version);
     }
 
     @Test
