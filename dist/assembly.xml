@@ -53,6 +53,10 @@
       <outputDirectory>lib/ledgerline-bench</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>target/wheel</directory>
+      <outputDirectory>python</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -88,6 +88,33 @@ groups:
         annotations:
           summary: Packing is behind. Add workers, or end the merge or statement that holds the table's files.
 
+      # A cluster that has never needed a worker stays quiet.
+      - alert: LedgerlineNoWorker
+        expr: >
+          max(ledgerline_workers) == 0
+          and (max(max_over_time(ledgerline_workers[1d])) > 0 or max(ledgerline_table_automatic_upkeep) > 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No worker is running, so nothing is packed, and Python cannot change rows. Start 'ledgerline worker'.
+
+      - alert: LedgerlineWorkersBusy
+        expr: min_over_time(ledgerline_statements_queued[10m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Changes of rows keep waiting for a worker at {{ $labels.instance }}. Add workers, or raise their --tasks."
+
+      # Automatic vacuum rests for an hour at most. One by hand is expected every night.
+      - alert: LedgerlineVacuumBehind
+        expr: >
+          (ledgerline_table_vacuum_lag_seconds > 6 * 3600 and ledgerline_table_automatic_upkeep == 1)
+          or ledgerline_table_vacuum_lag_seconds > 2 * 86400
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Removed files of {{ $labels.table }} are {{ $value | humanizeDuration }} past its retention. Run 'ledgerline vacuum', which names any obstacle."
+
       - alert: LedgerlineSlowCommits
         expr: >
           histogram_quantile(0.99, sum by (le) (rate(ledgerline_request_duration_seconds_bucket{operation="commit"}[5m]))) > 1

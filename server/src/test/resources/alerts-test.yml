@@ -56,3 +56,62 @@ tests:
       - { series: 'ledgerline_request_duration_seconds_bucket{operation="plan",le="+Inf"}', values: 0+100x30 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 29m, exp_samples: [] }
+
+  - name: the workers have gone
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledgerline",instance="a"}', values: 1x30 }
+      - { series: 'ledgerline_workers{instance="a"}', values: 2x10 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - { labels: '{alertname="LedgerlineNoWorker"}', value: 1 }
+
+  - name: automatic upkeep has never had a worker
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledgerline",instance="a"}', values: 1x30 }
+      - { series: 'ledgerline_workers{instance="a"}', values: 0x30 }
+      - { series: 'ledgerline_table_automatic_upkeep{instance="a",table="t"}', values: 1x30 }
+      - { series: 'ledgerline_table_vacuum_lag_seconds{instance="a",table="t"}', values: 0x30 }
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - { labels: '{alertname="LedgerlineNoWorker"}', value: 1 }
+
+  - name: nothing needs a worker
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledgerline",instance="a"}', values: 1x30 }
+      - { series: 'ledgerline_workers{instance="a"}', values: 0x30 }
+      - { series: 'ledgerline_table_automatic_upkeep{instance="a",table="t"}', values: 0x30 }
+      - { series: 'ledgerline_table_vacuum_lag_seconds{instance="a",table="t"}', values: 0x30 }
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples: []
+
+  - name: workers and vacuums that keep up, and those that do not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledgerline",instance="a"}', values: 1x30 }
+      - { series: 'ledgerline_workers{instance="a"}', values: 1x30 }
+      - { series: 'ledgerline_workers{instance="b"}', values: 0x30 }
+      - { series: 'ledgerline_statements_queued{instance="a"}', values: 3x30 }
+      - { series: 'ledgerline_table_automatic_upkeep{instance="a",table="resting"}', values: 1x30 }
+      - { series: 'ledgerline_table_vacuum_lag_seconds{instance="a",table="resting"}', values: 3600x30 }
+      - { series: 'ledgerline_table_automatic_upkeep{instance="a",table="nightly"}', values: 0x30 }
+      - { series: 'ledgerline_table_vacuum_lag_seconds{instance="a",table="nightly"}', values: 86400x30 }
+      - { series: 'ledgerline_table_automatic_upkeep{instance="a",table="stuck"}', values: 1x30 }
+      - { series: 'ledgerline_table_vacuum_lag_seconds{instance="a",table="stuck"}', values: 25200x30 }
+      - { series: 'ledgerline_table_automatic_upkeep{instance="a",table="forgotten"}', values: 0x30 }
+      - { series: 'ledgerline_table_vacuum_lag_seconds{instance="a",table="forgotten"}', values: 259200x30 }
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - { labels: '{alertname="LedgerlineWorkersBusy"}', value: 1 }
+          - { labels: '{alertname="LedgerlineVacuumBehind",table="stuck"}', value: 1 }
+          - { labels: '{alertname="LedgerlineVacuumBehind",table="forgotten"}', value: 1 }

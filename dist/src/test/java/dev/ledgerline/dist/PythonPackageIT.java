@@ -3,6 +3,9 @@ package dev.ledgerline.dist;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.zip.ZipFile;
+import java.util.zip.ZipEntry;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The Python package, built as a wheel and installed far from the checkout, against the archive's coordinators. */
+/** The Python package, installed from the archive's wheel far from the checkout, against its coordinators. */
 @Timeout(600)
 class PythonPackageIT {
     private static final String PYTHON = Objects.requireNonNullElse(System.getenv("PACKAGE_PYTHON"), "");
@@ -52,7 +55,8 @@ class PythonPackageIT {
                 .output();
         python("pip wheel --no-index --no-deps --no-build-isolation --no-cache-dir --wheel-dir wheels ./source")
                 .output();
-        python("pip install --no-index --no-deps --find-links wheels --target site ledgerline")
+        assertThat(recordOf(folder.resolve("python"))).isEqualTo(recordOf(folder.resolve("wheels")));
+        python("pip install --no-index --no-deps --find-links python --target site ledgerline")
                 .output();
         assertThat(folder.resolve("site/ledgerline/py.typed")).exists();
 
@@ -85,6 +89,22 @@ class PythonPackageIT {
         assertThat(start(PYTHON, "-c", "import ledgerline; print(ledgerline.__file__)")
                         .output())
                 .contains(folder.resolve("site").toString());
+    }
+
+    /** The hashes of the package's files and of its metadata, in the one wheel of a folder. */
+    private static List<String> recordOf(Path wheels) throws IOException {
+        try (Stream<Path> files = Files.list(wheels);
+                ZipFile wheel = new ZipFile(files.findAny().orElseThrow().toFile())) {
+            ZipEntry record = wheel.stream()
+                    .filter(entry -> entry.getName().endsWith("/RECORD"))
+                    .findAny()
+                    .orElseThrow();
+            return new String(wheel.getInputStream(record).readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.matches(".*\\.dist-info/(WHEEL|top_level.txt),.*"))
+                    .sorted()
+                    .toList();
+        }
     }
 
     private Run python(String moduleAndArguments) throws IOException {

@@ -3,6 +3,7 @@ package dev.ledgerline.server;
 import static dev.ledgerline.server.Served.adds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import dev.ledgerline.api.ServerTiming;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,40 @@ class MetricsTest {
         assertThat(served.metric("ledgerline_table_sequenced_here{table=\"t\"}"))
                 .isEqualTo(1);
         assertThat(served.get("/metrics").body().lines()).allMatch(line -> line.matches("(# \\w+ )?ledgerline_.*"));
+    }
+
+    @Test
+    void aWorkerIsCountedOnceHoweverOftenItCalls() {
+        assertThat(served.metric("ledgerline_workers")).isZero();
+        for (String worker : List.of("a", "b", "a")) {
+            served.send("POST /v1/statements?full=true&worker=" + worker, "").expect(204);
+        }
+        assertThat(served.metric("ledgerline_workers")).isEqualTo(2);
+    }
+
+    @Test
+    void expiredFilesShowAsHeldOrDueUntilTheyAreVacuumed(@TempDir Path folder) {
+        String lag = "ledgerline_table_vacuum_lag_seconds{table=\"v\"}";
+        String held = "ledgerline_table_vacuum_held_seconds{table=\"v\"}";
+        try (Served own = new Served(folder)) {
+            String table = own.create("v");
+            own.commit(table, adds(0, 2));
+            own.send("PATCH " + table, "{\"tags\":{\"kept\":1}}").expect(200);
+            own.commit(table, Served.remove(Served.path(0)));
+            assertThat(own.metric(lag) + own.metric(held)).isZero();
+
+            own.send("PATCH " + table, "{\"retention\":\"PT0S\"}").expect(200);
+            Served.await("the tag holds an expired file", () -> own.metric(held) > 0);
+            assertThat(own.metric(lag)).isZero();
+
+            own.send("PATCH " + table, "{\"tags\":{\"kept\":null}}").expect(200);
+            assertThat(own.metric(held)).isZero();
+            assertThat(own.metric(lag)).isPositive();
+            Served.await("a vacuum has caught up", () -> {
+                own.send("POST " + table + "/vacuum", "").expect(200);
+                return own.metric(lag) == 0;
+            });
+        }
     }
 
     @Test

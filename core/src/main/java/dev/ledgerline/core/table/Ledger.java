@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.upkeep.vacuum.VacuumLag;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -261,6 +262,19 @@ public final class Ledger implements AutoCloseable {
                 .filter(table -> table.log().head().peek().exists())
                 .map(OpenTable::status)
                 .toList();
+    }
+
+    /** Of each table that this process sequences. Reads nothing. */
+    public Map<String, VacuumLag> vacuumLags() {
+        Map<String, VacuumLag> lags = new HashMap<>();
+        for (OpenTable table : tables.all()) {
+            TableState state = table.log().head().peek();
+            // A follower that sleeps may not have heard of a vacuum.
+            if (state.exists() && table.log().head().leads(state)) {
+                lags.put(table.name(), VacuumLag.of(state, table.log().nowMillis()));
+            }
+        }
+        return lags;
     }
 
     /** The last count of each table that this process sequences. Reads nothing, and has stale ones renewed. */

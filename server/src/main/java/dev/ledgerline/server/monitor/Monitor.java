@@ -1,5 +1,6 @@
 package dev.ledgerline.server.monitor;
 
+import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.core.cluster.members.DiskUse;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.disk.LocalDisk;
@@ -59,13 +60,13 @@ public final class Monitor {
             List<MemberStatus> members,
             List<Sample> samples) {}
 
-    public Monitor(RequestMetrics requests, Vitals vitals, Ledger ledger, String url, String store) {
+    public Monitor(RequestMetrics requests, Vitals vitals, Ledger ledger, StatementBoard statements, String url, String store) {
         this.requests = requests;
         this.vitals = vitals;
         this.members = ledger.members();
         this.url = url;
         this.store = store;
-        requests.registry.register(new StateMetrics(vitals, ledger));
+        requests.registry.register(new StateMetrics(vitals, ledger, statements));
     }
 
     public List<Route> routes() {

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.monitor;
 
+import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.core.cache.SharedCache;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.disk.LocalDisk;
@@ -25,13 +26,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The metrics that are read off the process and its open tables at each scrape. */
-record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
+record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) implements MultiCollector {
     private static final String PREFIX = "ledgerline_";
 
     @Override
     public MetricSnapshots collect() {
         return new MetricSnapshots(
-                Stream.of(memory(), disk(), store(), members(), sharing(), lanes(), tables(), sizes())
+                Stream.of(memory(), disk(), store(), members(), sharing(), lanes(), tables(), sizes(), workers(), vacuum())
                         .flatMap(List::stream)
                         .toList());
     }
@@ -169,6 +170,29 @@ record StateMetrics(Vitals vitals, Ledger ledger) implements MultiCollector {
                         "table_backlog_files",
                         "Small files that automatic upkeep is due to pack.",
                         tables.each(table -> table.getValue().backlogFiles())));
+    }
+
+    private List<MetricSnapshot> workers() {
+        return List.of(
+                gauge("workers", "Workers that have been heard of here within ten seconds.", only(statements.workers())),
+                gauge("statements_queued", "Writers' changes of rows that wait for a worker.", only(statements.queued())));
+    }
+
+    private List<MetricSnapshot> vacuum() {
+        var tables = new Rows<>("table", ledger.vacuumLags().entrySet(), Map.Entry::getKey);
+        return List.of(
+                gauge(
+                        "table_automatic_upkeep",
+                        "1 if it is packed and vacuumed without a command.",
+                        tables.each(table -> table.getValue().isAutomatic() ? 1 : 0)),
+                gauge(
+                        "table_vacuum_lag_seconds",
+                        "For how long it has had removed files that a vacuum would delete.",
+                        tables.each(table -> table.getValue().dueMillis() / 1000)),
+                gauge(
+                        "table_vacuum_held_seconds",
+                        "For how long a tag, pin or merge has kept removed files past the retention.",
+                        tables.each(table -> table.getValue().heldMillis() / 1000)));
     }
 
     private record Rows<T>(String label, Collection<T> items, Function<T, String> name) {

@@ -25,9 +25,14 @@ public final class VacuumSchedule {
         } else if (state.layout().claims().stream().anyMatch(Claim::isUnfinished)) {
             return OptionalLong.of(state.timeMillis());
         }
+        return firstExpiryMillis(state, false);
+    }
+
+    /** Among the removals that something holds, or among the others. */
+    static OptionalLong firstExpiryMillis(TableState state, boolean areHeld) {
         long retentionMillis = state.definition().retention().toMillis();
         return state.layout().removals().stream()
-                .filter(run -> run.newestVersion() <= state.oldestHeldVersion())
+                .filter(run -> (run.newestVersion() > state.oldestHeldVersion()) == areHeld)
                 .mapToLong(run -> run.newestMillis() + retentionMillis + 1)
                 .min();
     }
