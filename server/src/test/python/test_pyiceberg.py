@@ -152,6 +152,11 @@ class ChangedColumnsTest(unittest.TestCase):
 
         self.assertRaisesRegex(BadRequestError, "@3", self.table.load().scan(snapshot_id=3).to_arrow)
 
+    def test_a_table_that_takes_no_appends_names_its_setting_before_a_file_is_written(self) -> None:
+        table = Fixture({"a": "long"}, [])
+        self.assertRaisesRegex(ValueError, "iceberg.appends=true", table.load().append, pa.table({"a": [1]}))
+        self.assertEqual([each.name for each in table.folder.iterdir()], ["_ledgerline"])
+
     def test_appends_go_on_across_a_widening_and_are_refused_after_a_swap(self) -> None:
         stale = self.table.load()
         self.change(widen={"kg": "double"})

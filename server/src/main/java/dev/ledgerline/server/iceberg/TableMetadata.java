@@ -196,7 +196,7 @@ final class TableMetadata {
         } else {
             // A client would otherwise write its data files before it met any refusal.
             properties.put(
-                    "write.format.default",
+                    forPyIceberg ? "write.py-location-provider.impl" : "write.format.default",
                     "none, since Ledgerline's Iceberg catalog is read-only for a table without iceberg.appends=true");
         }
     }
