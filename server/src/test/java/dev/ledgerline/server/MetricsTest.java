@@ -3,11 +3,11 @@ package dev.ledgerline.server;
 import static dev.ledgerline.server.Served.adds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import dev.ledgerline.api.ServerTiming;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.upkeep.vacuum.VacuumLag;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
@@ -28,6 +27,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.core.upkeep.pack.Census;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
+import dev.ledgerline.core.upkeep.vacuum.VacuumLag;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;

@@ -3,8 +3,8 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
@@ -125,7 +125,8 @@ class MergeRulesTest {
         long version = fixture.model.apply(REWRITE);
 
         for (int copy = 0; copy < 2; copy++) {
-            assertThat(merges().commitEpoch(first, CommitOptions.NONE, "job", 5)).isEqualTo(CommitResult.at(version));
+            assertThat(merges().commitEpoch(first, CommitOptions.NONE, "job", 5))
+                    .isEqualTo(CommitResult.at(version));
             assertThat(merges().commitEpoch(second, CommitOptions.NONE, "job", 5))
                     .isEqualTo(new CommitResult(version, true));
             assertThat(merges().list()).isEmpty();

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class EngineTest {
     /** A worker ends a merge only for a bad request. */
@@ -27,7 +27,8 @@ class EngineTest {
     void aConfinedEngineReachesOnlyItsFoldersAndWhatItIsHanded(@TempDir Path folder) throws IOException {
         Path table = Files.createDirectory(folder.resolve("t"));
         Path own = Files.writeString(table.resolve("own.csv"), "n\n1\n");
-        Path secret = Files.writeString(Files.createDirectory(folder.resolve("t2")).resolve("secret.csv"), "word\n2\n");
+        Path secret =
+                Files.writeString(Files.createDirectory(folder.resolve("t2")).resolve("secret.csv"), "word\n2\n");
         Path link = Files.createSymbolicLink(table.resolve("link.csv"), secret);
         String binding = "SELECT json_serialize_plan('SELECT other FROM ''%s''')::VARCHAR".formatted(secret);
 
@@ -41,7 +42,8 @@ class EngineTest {
             }
             assertThat(engine.withinReach(own)).isEqualTo(own);
             assertThat(engine.number("FROM '" + own + "'")).isEqualTo(1);
-            assertThat(engine.number("FROM read_csv('" + engine.withinReach(link) + "')")).isEqualTo(2);
+            assertThat(engine.number("FROM read_csv('" + engine.withinReach(link) + "')"))
+                    .isEqualTo(2);
         }
     }
 }

@@ -1,10 +1,10 @@
 package dev.ledgerline.server.monitor;
 
-import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.core.cluster.members.DiskUse;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
@@ -60,7 +60,13 @@ public final class Monitor {
             List<MemberStatus> members,
             List<Sample> samples) {}
 
-    public Monitor(RequestMetrics requests, Vitals vitals, Ledger ledger, StatementBoard statements, String url, String store) {
+    public Monitor(
+            RequestMetrics requests,
+            Vitals vitals,
+            Ledger ledger,
+            StatementBoard statements,
+            String url,
+            String store) {
         this.requests = requests;
         this.vitals = vitals;
         this.members = ledger.members();

@@ -1,6 +1,5 @@
 package dev.ledgerline.server.monitor;
 
-import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.core.cache.SharedCache;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.disk.LocalDisk;
@@ -8,6 +7,7 @@ import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.TableStatus;
+import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.server.admission.Lane;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -31,10 +31,11 @@ record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) imp
 
     @Override
     public MetricSnapshots collect() {
-        return new MetricSnapshots(
-                Stream.of(memory(), disk(), store(), members(), sharing(), lanes(), tables(), sizes(), workers(), vacuum())
-                        .flatMap(List::stream)
-                        .toList());
+        return new MetricSnapshots(Stream.of(
+                        memory(), disk(), store(), members(), sharing(), lanes(), tables(), sizes(), workers(),
+                        vacuum())
+                .flatMap(List::stream)
+                .toList());
     }
 
     private List<MetricSnapshot> memory() {
@@ -174,8 +175,14 @@ record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) imp
 
     private List<MetricSnapshot> workers() {
         return List.of(
-                gauge("workers", "Workers that have been heard of here within ten seconds.", only(statements.workers())),
-                gauge("statements_queued", "Writers' changes of rows that wait for a worker.", only(statements.queued())));
+                gauge(
+                        "workers",
+                        "Workers that have been heard of here within ten seconds.",
+                        only(statements.workers())),
+                gauge(
+                        "statements_queued",
+                        "Writers' changes of rows that wait for a worker.",
+                        only(statements.queued())));
     }
 
     private List<MetricSnapshot> vacuum() {

@@ -16,6 +16,7 @@ public record VacuumLag(boolean isAutomatic, long dueMillis, long heldMillis) {
     }
 
     private static long since(TableState state, boolean areHeld, long nowMillis) {
-        return Math.max(0, nowMillis - VacuumSchedule.firstExpiryMillis(state, areHeld).orElse(nowMillis));
+        return Math.max(
+                0, nowMillis - VacuumSchedule.firstExpiryMillis(state, areHeld).orElse(nowMillis));
     }
 }
