@@ -54,20 +54,16 @@ public final class FilterGroups {
         this.opener = opener;
     }
 
-    /** For each target, those of {@code keys} that it may hold: null for none, and {@code keys} itself if no group tells. */
-    @Nullable
-    KeyBatch[] narrow(List<RunRef> targets, KeyBatch keys) {
-        @Nullable KeyBatch[] narrowed = new KeyBatch[targets.size()];
-        Arrays.fill(narrowed, keys);
+    /** Replaces each entry that is not null by those of {@code keys} that its target may hold, if a group tells: null for none. */
+    void narrow(List<RunRef> targets, KeyBatch keys, @Nullable KeyBatch[] narrowed) {
         byTier.values().forEach(groups -> groups.forEach(group -> narrow(group, targets, keys, narrowed)));
-        return narrowed;
     }
 
     private static void narrow(
             InterleavedFilters group, List<RunRef> targets, KeyBatch keys, @Nullable KeyBatch[] narrowed) {
         @Nullable KeyBatch[] candidates = null;
         for (int i = 0; i < narrowed.length; i++) {
-            int number = isEligible(targets.get(i)) ? group.numberOf(targets.get(i)) : -1;
+            int number = narrowed[i] != null && isEligible(targets.get(i)) ? group.numberOf(targets.get(i)) : -1;
             if (number >= 0) {
                 candidates = candidates == null ? group.narrow(keys) : candidates;
                 if (candidates == null) {

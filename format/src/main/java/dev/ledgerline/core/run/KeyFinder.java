@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.run.lookup.KeyFilter;
 import dev.ledgerline.core.run.lookup.KeyZones;
 import dev.ledgerline.core.run.lookup.PartFilters;
+import dev.ledgerline.core.run.lookup.PathRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,8 +72,13 @@ final class KeyFinder {
     int locate() {
         if (run.hasManifest()) {
             run.manifest().keys().divide(keys, 0, keys.size, this::searchPart);
-        } else if (keys.size > 0) {
-            searchPart(0, 0, keys.size);
+            return probes;
+        }
+        PathRange range = run.ref().searchedRange;
+        int from = range == null ? 0 : range.startIn(keys);
+        int to = range == null ? keys.size : range.endIn(keys);
+        if (from < to) {
+            searchPart(0, from, to);
         }
         return probes;
     }

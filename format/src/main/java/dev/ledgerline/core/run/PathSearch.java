@@ -2,6 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.lookup.Hits;
 import dev.ledgerline.core.run.lookup.KeyBatch;
+import dev.ledgerline.core.run.lookup.PathRange;
 import dev.ledgerline.core.runtime.Cores;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,24 @@ public final class PathSearch {
         if (targets.isEmpty() || keys.size() == 0) {
             return;
         }
-        @Nullable KeyBatch[] narrowed = runs.filterGroups().narrow(targets, keys);
+        @Nullable KeyBatch[] narrowed = new KeyBatch[targets.size()];
+        List<RunRef> withoutRange = new ArrayList<>();
+        for (int i = 0; i < narrowed.length; i++) {
+            RunRef target = targets.get(i);
+            PathRange range = target.searchedRange;
+            narrowed[i] = range == null || range.holdsAny(keys.paths()) ? keys : null;
+            if (range == null && !target.isInline()) {
+                withoutRange.add(target);
+            }
+        }
+        runs.filterGroups().narrow(targets, keys, narrowed);
+        search(runs, targets, keys, narrowed, found);
+        // Only now, since the search has fetched their footers together.
+        withoutRange.forEach(target -> target.searchedRange = runs.open(target).pathRange());
+    }
+
+    private static void search(
+            Runs runs, List<RunRef> targets, KeyBatch keys, @Nullable KeyBatch[] narrowed, Found found) {
         if (keys.size() > (runs.isCached() ? FEW_KEYS : KEYS_FOR_ONE_CORE)) {
             runs.resources().cores().forEach(Cores.Priority.BULK, targets.size(), i -> {
                 if (narrowed[i] != null) {

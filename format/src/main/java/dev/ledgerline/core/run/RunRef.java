@@ -11,6 +11,7 @@ import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.codec.Hashes;
 import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.MalformedException;
+import dev.ledgerline.core.run.lookup.PathRange;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,9 @@ public final class RunRef {
     private static final int HAS_KEYS = 1 << 31;
 
     private static final int KEY_BYTES_PER_ROW = 512;
+
+    /** Of a stored run that has been searched. Most later searches pass it by without opening it. */
+    volatile @Nullable PathRange searchedRange;
 
     private final RunId id;
     private final int rows;

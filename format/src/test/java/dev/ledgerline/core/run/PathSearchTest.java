@@ -131,6 +131,25 @@ class PathSearchTest {
         assertThatThrownBy(() -> find(paths.get(0).subList(0, 1))).isInstanceOf(CorruptException.class);
     }
 
+    @Test
+    void aRunThatWasSearchedIsNotReadForPathsOutsideItsRange() {
+        folders = new String[] {"day=2/"};
+        Arrays.stream(ROWS).forEach(rows -> write(rows, "day=2/!"));
+        assertThat(find(List.of("day=1/a"))).isEmpty();
+        fixture.resources.cache().clear();
+        List<StoreStep> steps = store.recordSteps();
+
+        assertThat(find(List.of("day=1/a", "day=2/", "day=3/a"))).isEmpty();
+
+        assertThat(steps).isEmpty();
+        for (int run = 0; run < ROWS.length; run++) {
+            int last = ROWS[run] - 1;
+            assertThat(find(List.of("day=1/a", paths.get(run).get(last), "day=3/a")))
+                    .containsExactly(run + ":" + last);
+        }
+        assertThat(find(List.of("day=2/", "day=2/!"))).hasSameSizeAs(refs);
+    }
+
     private void interleave() {
         makeDue();
         assertThat(runs.filterGroups().runDue(() -> refs)).isTrue();

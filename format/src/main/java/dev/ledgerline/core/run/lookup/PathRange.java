@@ -30,6 +30,21 @@ public final class PathRange {
         return !isBelow(last, other.first) && !isBelow(other.last, first);
     }
 
+    /** The position of the first of the ascending {@code keys} that is not below this range. */
+    public int startIn(BytesVector keys) {
+        return keys.lowerBound(0, keys.size, first, 0, first.length);
+    }
+
+    /** The same for the first that is above it. */
+    public int endIn(BytesVector keys) {
+        return keys.upperBound(0, keys.size, last, 0, last.length);
+    }
+
+    public boolean holdsAny(BytesVector keys) {
+        int start = startIn(keys);
+        return start < keys.size && keys.compare(start, last, 0, last.length) <= 0;
+    }
+
     private static boolean isBelow(byte[] one, byte[] other) {
         return Arrays.compareUnsigned(one, other) < 0;
     }
