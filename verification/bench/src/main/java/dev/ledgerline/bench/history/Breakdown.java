@@ -22,8 +22,12 @@ public final class Breakdown {
     /** From then until the attempt that was answered: a retry or a hedge. */
     public static final String RETRY = "retry";
 
+    /** From the first of a task's files until its worker hands the result in. */
+    public static final String WORKER = "worker";
+
     private static final List<String> PHASES = Stream.concat(
-                    Stream.of(LATE, RETRY), Arrays.stream(Phase.values()).map(Phase::label))
+                    Stream.of(LATE, RETRY, WORKER),
+                    Arrays.stream(Phase.values()).map(Phase::label))
             .toList();
 
     private Breakdown() {}
@@ -76,7 +80,7 @@ public final class Breakdown {
                 - PHASES.stream().mapToLong(phase -> in(phase, seen)).sum();
     }
 
-    private static long in(String phase, Observation seen) {
+    static long in(String phase, Observation seen) {
         return Objects.requireNonNullElse(seen.phaseMicros(), Map.<String, Long>of())
                 .getOrDefault(phase, 0L);
     }

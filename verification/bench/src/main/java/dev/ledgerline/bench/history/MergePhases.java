@@ -4,9 +4,11 @@ import dev.ledgerline.bench.Lines;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
-/** When half of a merge's tasks were done, when nine tenths, and what kept the last ones. */
+/** When half of a merge's tasks had passed each step, when nine tenths, and what kept the last ones. */
 final class MergePhases {
     private MergePhases() {}
 
@@ -23,11 +25,12 @@ final class MergePhases {
             List<Observation> last = byEnd.subList(byEnd.size() * 9 / 10, byEnd.size());
             Lines.print(
                     out,
-                    "Tasks of merge %d, done after: half %.1f s, 90%% %.1f s, all %.1f s. The last tenth had %,.0f files each, and all %,.0f",
+                    "Tasks of merge %d (half, 90%%, all): read after %s, written by the workers after %s, done after %s."
+                            + " The last tenth had %,.0f files each, and all %,.0f",
                     plan.number(),
-                    secondsFrom(plan, byEnd.get(byEnd.size() / 2)),
-                    secondsFrom(plan, last.get(0)),
-                    secondsFrom(plan, last.get(last.size() - 1)),
+                    moments(plan, byEnd, MergePhases::readMicros),
+                    moments(plan, byEnd, task -> readMicros(task) + Breakdown.in(Breakdown.WORKER, task)),
+                    moments(plan, byEnd, Observation::endMicros),
                     meanFiles(last),
                     meanFiles(byEnd));
         }
@@ -37,8 +40,21 @@ final class MergePhases {
         }
     }
 
-    private static double secondsFrom(Observation plan, Observation task) {
-        return (task.endMicros() - plan.dueMicros()) / 1e6;
+    private static long readMicros(Observation task) {
+        return task.dueMicros() + task.firstFileMicros();
+    }
+
+    private static String moments(Observation plan, List<Observation> tasks, ToLongFunction<Observation> micros) {
+        double[] seconds = tasks.stream()
+                .mapToDouble(task -> (micros.applyAsLong(task) - plan.dueMicros()) / 1e6)
+                .sorted()
+                .toArray();
+        return String.format(
+                Locale.ROOT,
+                "%.1f, %.1f, %.1f s",
+                seconds[seconds.length / 2],
+                seconds[seconds.length * 9 / 10],
+                seconds[seconds.length - 1]);
     }
 
     private static double meanFiles(List<Observation> tasks) {

@@ -13,7 +13,7 @@ final class Attempts {
     private static final ThreadLocal<Attempts> CURRENT = ThreadLocal.withInitial(Attempts::new);
 
     private final long startNanos = System.nanoTime();
-    private final Map<String, Long> serverMicros = new LinkedHashMap<>();
+    private final Map<String, Long> knownMicros = new LinkedHashMap<>();
     private int setbacks;
     private int replies;
     private long sentNanos;
@@ -32,16 +32,21 @@ final class Attempts {
         return CURRENT.get();
     }
 
+    /** For the request that the calling thread is sending. */
+    static void noteWork(Duration byWorker) {
+        CURRENT.get().knownMicros.put(Breakdown.WORKER, byWorker.toNanos() / 1_000);
+    }
+
     int setbacks() {
         return setbacks;
     }
 
     /**
      * The parts of the wait that have a known cause. The sending of a reply is timed here, at its receiver. A merge's
-     * task has several replies with its worker's work in between, so only the coordinator's phases are known for it.
+     * task has several replies with its worker's work in between, so only that and the coordinator's phases are known for it.
      */
     Map<String, Long> phaseMicros(long dueNanos, long lastBytesNanos) {
-        Map<String, Long> micros = new LinkedHashMap<>(serverMicros);
+        Map<String, Long> micros = new LinkedHashMap<>(knownMicros);
         micros.put(Breakdown.LATE, (startNanos - dueNanos) / 1_000);
         if (replies == 1) {
             micros.put(Breakdown.RETRY, (sentNanos - startNanos) / 1_000);
@@ -59,6 +64,6 @@ final class Attempts {
         replies++;
         repliedNanos = System.nanoTime();
         sentNanos = repliedNanos - wait.toNanos();
-        timing.micros().forEach((phase, micros) -> serverMicros.merge(phase, micros, Long::sum));
+        timing.micros().forEach((phase, micros) -> knownMicros.merge(phase, micros, Long::sum));
     }
 }

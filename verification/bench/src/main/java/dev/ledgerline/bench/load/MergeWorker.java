@@ -17,6 +17,7 @@ import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.sort.Change;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -77,15 +78,18 @@ final class MergeWorker {
         session.record(RequestClass.MERGE_TASK, number, null, session.nowMicros(), merge.readVersion(), () -> {
             Fingerprint.Builder planned = new Fingerprint.Builder();
             long version;
+            long readNanos;
             long[] files;
             try (Plan plan = client.task(task, false)) {
                 version = plan.version();
+                readNanos = System.nanoTime();
                 files = onACore(() -> read(plan, planned));
             }
             Actions result = runs == null ? upload(files) : store(files, runs, merge.slot());
             whenReady.run();
+            Attempts.noteWork(Duration.ofNanos(System.nanoTime() - readNanos));
             client.putResult(task, result);
-            return Answer.now(version, planned.build());
+            return new Answer(version, planned.build(), readNanos, System.nanoTime());
         });
     }
 
@@ -103,7 +107,7 @@ final class MergeWorker {
         List<String> objects =
                 result.change.runs().flatMap(run -> run.objectNames().stream()).toList();
         Threads.forEach("upload", objects.size(), objects.size(), i -> target.store()
-                .create(objects.get(i), ByteBuffer.wrap(Objects.requireNonNull(result.spill.read(objects.get(i))))));
+                .put(objects.get(i), ByteBuffer.wrap(Objects.requireNonNull(result.spill.read(objects.get(i))))));
         result.spill.delete(objects);
         return Actions.handle(result.change.toBytes());
     }
