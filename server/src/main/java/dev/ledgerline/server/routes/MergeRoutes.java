@@ -108,7 +108,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 exchange.query().flag("stats"),
                 exchange.query().optionalNames("statsColumns"));
         exchange.runIn(lanes.tasks(), () -> {
-            Table table = tables.open(exchange);
+            Table table = tables.openToRead(exchange);
             reply.send(reader -> table.merges().reading(id(exchange), number, task -> {
                 Listing.Source scan = reply.scan(table, task.view(), task.where(), task.columns(), task.range());
                 reader.accept(

@@ -77,7 +77,7 @@ public final class ResultIndexes {
     void complete(TaskResult all) {
         List<RunRef> lacking =
                 all.change().adds().stream().filter(this::areLacking).toList();
-        storage.resources().cores().forEachBlocking(lacking.size(), i -> {
+        storage.fetchSideBySide(lacking.size(), i -> {
             RunRef run = lacking.get(i);
             all.indexesOf(run).ifPresent(stored -> fetch(run, stored));
             try {

@@ -56,12 +56,9 @@ public final class Results {
             return TaskResult.of(result);
         }
         try {
-            PathSet removes = PathSet.of(storage, result.removes());
-            List<RunRef> runs = storedRuns().toList();
-            Findings findings = storage.resources().cores().inTurn(Effort.bulk(), () -> {
-                removes.search(runs);
-                return Findings.of(FoundRows.NONE, removes.knownIn(runs));
-            });
+            Findings findings = Findings.of(
+                    FoundRows.NONE,
+                    findRemoves(storage, result.removes(), storedRuns().toList()));
             return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of());
         } catch (LedgerlineException e) {
             LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
@@ -115,7 +112,12 @@ public final class Results {
             rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
             Resolution all = new Resolution(storage, change);
             fetch(change.adds());
-            all.assume(Findings.of(findDistinct(change.adds(), records), removes));
+            all.assume(Findings.of(
+                    findDistinct(
+                            storage,
+                            change.adds(),
+                            Stream.concat(storedRuns(), records.stream()).toList()),
+                    removes));
             Snapshot files = table.head().peek().files();
             if (all.removes().probesLeft(files) > 0) {
                 fetch(change.removes());
@@ -139,8 +141,7 @@ public final class Results {
                     .flatMap(FacetStreams::all)
                     .distinct()
                     .toList();
-            storage.resources().cores().forEachBlocking(runs.size(), i -> storage.runs()
-                    .fetchEntries(runs.get(i), indexed, 1));
+            storage.fetchSideBySide(runs.size(), i -> storage.runs().fetchEntries(runs.get(i), indexed, 1));
         }
     }
 
@@ -182,8 +183,15 @@ public final class Results {
                 table.head().peek().version());
     }
 
-    private FoundRows findDistinct(List<RunRef> adds, List<RunRef> records) {
-        List<RunRef> runs = Stream.concat(storedRuns(), records.stream()).toList();
+    static FoundRows findRemoves(Storage storage, List<RunRef> removes, List<RunRef> runs) {
+        PathSet paths = PathSet.of(storage, removes);
+        return storage.resources().cores().inTurn(Effort.bulk(), () -> {
+            paths.search(runs);
+            return paths.knownIn(runs);
+        });
+    }
+
+    static FoundRows findDistinct(Storage storage, List<RunRef> adds, List<RunRef> runs) {
         List<List<MaskedRun>> slices = Slices.of(storage, adds);
         FoundRows.Union found = new FoundRows.Union();
         storage.resources().cores().forEachBlocking(slices.size(), i -> {
