@@ -144,6 +144,13 @@ public final class Maintenance implements AutoCloseable {
             IoClass.UPKEEP.run(ledger::restoreBallast);
             return false;
         });
+        if (Rehearsals.areWorthwhile()) {
+            Rehearsals rehearsals = new Rehearsals(maintenance.tables, ledger.planner(), Rehearsals.FEWEST_FILES);
+            maintenance.loop("rehearse", Duration.ofSeconds(1), () -> {
+                rehearsals.runIfDue(maintenance::pause);
+                return false;
+            });
+        }
         return maintenance;
     }
 
@@ -286,13 +293,19 @@ public final class Maintenance implements AutoCloseable {
     }
 
     private void repeat(Duration pause, BooleanSupplier round) {
+        boolean worked;
+        do {
+            worked = attempt(round);
+        } while (pause(worked ? Duration.ZERO : pause));
+    }
+
+    /** Returns false if the work is to stop. */
+    private boolean pause(Duration length) {
         try {
-            boolean worked;
-            do {
-                worked = attempt(round);
-            } while (!stop.await(worked ? 0 : pause.toMillis(), TimeUnit.MILLISECONDS));
+            return !stop.await(length.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+            return false;
         }
     }
 
