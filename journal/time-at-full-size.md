@@ -1,4 +1,53 @@
 # Where the main job's time goes at full size
 
-**The question.** At 60M files, at the usual rates and at ten times those, are the coordinators busy, waiting for the store, or held up by a few late tasks?
+**The question.** At the usual rates and at ten times those, are the coordinators busy, waiting for the store, or held up by a few late tasks?
 And is the benchmark itself a limit? Only a machine that runs nothing else can tell.
+
+`bench job` now [reports](../verification/bench/README.md#where-the-time-went) what each coordinator's four cores did, from the kernel's counters, and when a merge's tasks ended.
+Each column below is one run on a virtual machine of 32 cores and 64 GiB, with the distant store, 12 columns, and every answer right. The store and the disks were in memory, so no core waited for a disk.
+
+## The limits
+
+| | Limit | How it is counted |
+| --- | --- | --- |
+| A small plan | p50 32 ms, p99 55 | One round of hedged GETs for its proof, in simulation, and 2 ms of its own |
+| A commit | p50 82 ms, p99 130 | One doubled PUT and one look, in simulation |
+| A merge of 2M + 2M | 2 s | [12 core-seconds on 12 cores, ten round trips in turn, and 700 MB](a-merges-waits.md#the-roofline) |
+| Three at ten times the rates | 9 s | 36 core-seconds on the four cores that the load leaves |
+
+## Before the work on speed
+
+| | `78b2bc69`, 60M files, disks of 10 GiB | Ten times the rates, 40M files, disks of 7 GiB: `cf08b1ac` with writes held back before parsing |
+| --- | --- | --- |
+| **Small plans**, p50; p99 of the worst class | 42; 92 ms, or 1.3 and 1.7 times the limit | 59; 700 and more. Before the merges 52; 113 |
+| …of the mean | proof 36, processor 5, peers 1 | proof 49, processor 11, queue 10, permit 9, peers 6 |
+| …of the slowest 1% | proof 56 to 86, processor 10 to 16 | queue 330, permit 146, store 70, peers 65 |
+| **Commits**, p50; p99 | 96; 170, or 1.2 and 1.3 times | 125; 2,818. Before the merges 117; 209 |
+| …of the mean | the store's write 90, processor 4 | the write 105, retries 53, turn 31, queue 25 |
+| …of the slowest 1% | the write 149, turn 16 | retries after a refusal 2,433, turn 415 |
+| **Merge** | 10.3 s, or five times | 35, 38 and 42 s, or four times |
+| …planned after | 1.0 s, of which the store 0.64 | 0.6 to 1.2 s |
+| …tasks done after: half; 90%; all | 5.6; 6.6; 7.7 s | 12 to 21; 18 to 24; 20 to 25 s |
+| …a task's wait | 4.4 s: queue 3.4, store 0.39, its worker 0.33, proof 0.14, processor 0.10 | |
+| …the last tenth | had as many files as the others. They queued for 4.7 s, and the last three waited 0.9 s for the store | had as many files as the others |
+| …its commit | 2.5 s: processor 1.66, store 0.42 | 13 to 17 s: store 6.6, processor 4.0, turn 2.4, peers 1.0 |
+| **Cores before the merge**, %: computing; kernel; network; idle | followers 12; 5; 3; 77, sequencer 26; 11; 1; 58 | followers 42; 18; 3; 38, sequencer 56; 20; 2; 21 |
+| **Cores during it** | 46 to 57; 10 to 14; 2; 20 to 32. The host took 7 to 10 | 59 to 70; 12; 2; 15 to 26 |
+| The 20 cores of the store and the load, idle | 83%, and 52 during the merge | 82%, and 67 |
+
+What follows from it:
+
+- **Plans and commits mostly wait**, for the store, and are within twice their limits when calm. Only fewer or better hedged round trips can help them.
+- **The merge has no long tail, and its cores are not full.** Its tasks queue for places that others hold while they wait for the store. So the coordination must change first, and then the work: the compiler alone takes 0.45 cores of each coordinator.
+- **At ten times the rates the damage comes at the merges' end.** Until their commits land, the p99 in any five seconds is at most 148 ms for plans and 248 for commits. Then 900 runs arrive, and it is 1,250 and 4,200.
+- A cold cluster that meets ten times the rates at once makes 34 to 190 commits a second for 15 s, and has caught up after 40.
+
+## The load generator was part of the collapse
+
+The first run at ten times the rates ended with waits of 100 s, four terms, and 194 requests without an answer. But for 40 to 75 s at a time almost no request ended at all, while the coordinators had idle cores,
+and the generator's own thread that starts plans ran 100 s late. Each of its 3,000 clients had a timer's thread and a pool for probes. It also came within 200 of its 20,000 open files.
+
+All clients of a process now share those threads. The next run, which is the right column above, had at most 5,100 threads, and its requests were sent 0.3 ms late on average.
+That run also held writes back before parsing and sent fewer probes, and the first had a profiler attached, which may have caused a takeover. So the share of each change is not known, nor which lock of the JVM the threads met at.
+
+60M files at ten times the rates do not fit in 64 GiB with the store and three disks in memory.
