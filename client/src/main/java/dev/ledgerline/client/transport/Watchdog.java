@@ -11,13 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -59,13 +54,11 @@ final class Watchdog implements AutoCloseable {
 
     private final Endpoints endpoints;
     private final @Nullable Discovery discovery;
-    private final ScheduledExecutorService ticker =
-            new ScheduledThreadPoolExecutor(1, Watchdog::daemon, new ThreadPoolExecutor.DiscardPolicy());
-    private final ExecutorService helpers = Executors.newCachedThreadPool(Watchdog::daemon);
     private final Semaphore hedges = new Semaphore(MOST_HEDGES);
     private final Map<Endpoint, Attempt> probes = new ConcurrentHashMap<>();
     private final AtomicBoolean alert = new AtomicBoolean();
     private final ScheduledFuture<?> ticks;
+    private volatile boolean isClosed;
     private volatile String fitnessPath = "/health";
 
     /** Only the ticker uses it. */
@@ -74,13 +67,8 @@ final class Watchdog implements AutoCloseable {
     Watchdog(Endpoints endpoints, boolean discovers) {
         this.discovery = discovers ? new Discovery(endpoints) : null;
         this.endpoints = endpoints;
-        ticks = ticker.scheduleWithFixedDelay(this::tick, IDLE_TICK_MILLIS, IDLE_TICK_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    private static Thread daemon(Runnable job) {
-        Thread thread = new Thread(job, "ledgerline-client");
-        thread.setDaemon(true);
-        return thread;
+        ticks = Background.TICKER.scheduleWithFixedDelay(
+                this::tick, IDLE_TICK_MILLIS, IDLE_TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Names a cheap read that needs the store, which a coordinator can be cut off from while it is healthy. */
@@ -95,13 +83,16 @@ final class Watchdog implements AutoCloseable {
                 alert.set(false);
                 tick();
             };
-            var unused = ticker.schedule(look, TICK_MILLIS, TimeUnit.MILLISECONDS);
+            var unused = Background.TICKER.schedule(look, TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     private void tick() {
+        if (isClosed) {
+            return;
+        }
         if (discovery != null) {
-            discovery.lookIfDue(helpers);
+            discovery.lookIfDue(Background.HELPERS);
         }
         List<Endpoint> all = endpoints.all();
         all.forEach(this::look);
@@ -191,14 +182,14 @@ final class Watchdog implements AutoCloseable {
                     ? 0
                     : attempt.startedNanos() + race.hedging().delayNanos() - now;
             if (leftNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
-                var unused = ticker.schedule(() -> hedge(race), leftNanos, TimeUnit.NANOSECONDS);
+                var unused = Background.TICKER.schedule(() -> hedge(race), leftNanos, TimeUnit.NANOSECONDS);
             }
         }
     }
 
     private void hedge(Race race) {
         Attempt first = race.first();
-        Endpoint other = race.wantsHedge() ? endpoints.alternativeTo(Set.of(first.endpoint())) : null;
+        Endpoint other = !isClosed && race.wantsHedge() ? endpoints.alternativeTo(Set.of(first.endpoint())) : null;
         if (other == null) {
             return;
         }
@@ -293,7 +284,7 @@ final class Watchdog implements AutoCloseable {
     }
 
     private void help(Runnable job, Runnable afterwards) {
-        helpers.execute(() -> {
+        Background.HELPERS.execute(() -> {
             try {
                 job.run();
             } finally {
@@ -304,8 +295,7 @@ final class Watchdog implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         ticks.cancel(false);
-        ticker.shutdownNow();
-        helpers.shutdownNow();
     }
 }
