@@ -202,7 +202,12 @@ public final class Log {
      * is absent. The longer it goes on, the further it reads ahead.
      */
     public void readFrom(long first, long last, Predicate<Slot> reader) {
-        reader(SlotReader.Use.KEEP, first, first, last).forEachWhile(reader);
+        readKeeping(first, last).forEachWhile(reader);
+    }
+
+    /** The reader behind {@link #readFrom}. */
+    public SlotReader readKeeping(long first, long last) {
+        return reader(SlotReader.Use.KEEP, first, first, last);
     }
 
     /** Like {@link #readFrom}, for slots that nobody is likely to want again, and that would only crowd the cache. */

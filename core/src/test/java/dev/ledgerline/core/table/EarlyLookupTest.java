@@ -208,6 +208,25 @@ class EarlyLookupTest {
         assertThat(steps).isNotEmpty().noneMatch(step -> step.name().contains("runs/"));
     }
 
+    @Test
+    void anHeirChecksAnOpenMergeAgainstTheSlotsThatItHasKept() {
+        Cluster.Node heir = warmed(cluster.startFarAway("heir"));
+        String merge = sequencer.table().merges().open(MergeRequest.of(null, 1)).id();
+        sequencer.handIn(merge, 0, Edit.remove("file-5"));
+        int commits = 100;
+        for (int i = 0; i < commits; i++) {
+            sequencer.append(1);
+            heir.version();
+        }
+        TableFixture.takeOver(heir.table());
+        heir.resources.resources().cache().clear();
+        List<StoreStep> steps = heir.store.recordSteps();
+
+        assertThat(heir.table().merges().commit(merge)).isEqualTo(cluster.model.apply(Edit.remove("file-5")));
+
+        assertThat(steps).filteredOn(StoreStep.Kind.READ.of("/log/")).hasSizeLessThan(commits / 3);
+    }
+
     /** Vacuum has deleted file-1 and file-6, and file-2 and file-4 have been removed since. */
     private Layout layoutWithEveryKindOfRecord() {
         sequencer.commit(new Edit(Map.of(), Set.of("file-1", "file-6")));

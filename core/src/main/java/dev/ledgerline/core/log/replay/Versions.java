@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
+import dev.ledgerline.core.log.SlotReader;
 import dev.ledgerline.core.log.SlotSearch;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
@@ -20,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -258,12 +260,21 @@ public final class Versions {
 
     /** Hands over the commits after version {@code after}, up to version {@code last}, in order. */
     public void forEach(TableState head, long after, long last, Consumer<Entry.Commit> reader) {
-        forEach(head, after, last, 0, reader);
+        forEachWhile(head, after, last, commit -> {
+            reader.accept(commit);
+            return true;
+        });
     }
 
-    /** The same for a caller who knows that none lies before {@code earliestSlot}, which spares a search of the whole log. */
-    public void forEach(TableState head, long after, long last, long earliestSlot, Consumer<Entry.Commit> reader) {
-        forEachWhile(head, after, last, earliestSlot, (slot, commit) -> {
+    /**
+     * The same up to the version of {@code head}. Slots that this process has followed come from its own disk, so one that
+     * has taken over checks an open merge without fetching thousands.
+     *
+     * @param earliestSlot no commit that is wanted lies before it, which spares a search of the whole log
+     */
+    public void forEachSince(TableState head, long after, long earliestSlot, Consumer<Entry.Commit> reader) {
+        LongFunction<SlotReader> slots = first -> log.readPast(first, head.slot(), head.slot());
+        forEachWhile(head, after, head.version(), earliestSlot, slots, (slot, commit) -> {
             reader.accept(commit);
             return true;
         });
@@ -276,6 +287,16 @@ public final class Versions {
 
     void forEachWhile(
             TableState head, long after, long last, long earliestSlot, BiPredicate<Slot, Entry.Commit> reader) {
+        forEachWhile(head, after, last, earliestSlot, first -> log.readKeeping(first, head.slot()), reader);
+    }
+
+    private void forEachWhile(
+            TableState head,
+            long after,
+            long last,
+            long earliestSlot,
+            LongFunction<SlotReader> slots,
+            BiPredicate<Slot, Entry.Commit> reader) {
         if (after >= last) {
             return;
         }
@@ -283,7 +304,7 @@ public final class Versions {
         AtomicLong next = new AtomicLong(first.number());
         AtomicLong term = new AtomicLong(first.term());
         AtomicLong reached = new AtomicLong(after);
-        log.readFrom(next.get(), head.slot(), slot -> {
+        slots.apply(next.get()).forEachWhile(slot -> {
             if (slot.isFence()) {
                 term.set(slot.term());
             }

@@ -193,7 +193,7 @@ public final class ReadCheck {
         Set<Planned> intact = planned.stream()
                 .filter(files -> isIntact(files, state.files()))
                 .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
-        table.versions().forEach(state, checkedVersion, state.version(), checkedSlot, commit -> {
+        table.versions().forEachSince(state, checkedVersion, checkedSlot, commit -> {
             if (conflict == null) {
                 conflict = examine(commit, intact);
             }
