@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pipeline {
     /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
-    private static final int SLOTS_PER_WRITE = 14;
+    private static final int MOST_SLOTS_PER_WRITE = 14;
+
+    /** Each slot costs several requests and waits for all before it, so a busy table is quicker with fewer (journal/busy-sequencer.md). */
+    private static final int FEWEST_SLOTS_PER_WRITE = 4;
+
+    /** With so many proposals in flight, a table counts as wholly busy. */
+    private static final int BUSY_PROPOSALS = 20;
 
     /** As they do in a process without background work. */
     private static final int PILE_OF_MILESTONES = 500;
@@ -84,9 +90,16 @@ final class Pipeline {
 
     /** Until a slot that is not full is due. Not positive if it is. */
     long nanosUntilNext() {
-        return flights.isEmpty()
-                ? 0
-                : flights.getLast().sentNanos + usualWriteNanos / SLOTS_PER_WRITE - platform.nanoTime();
+        int proposals = flights.stream()
+                .mapToInt(flight -> flight.draft.tickets().size())
+                .sum();
+        if (proposals == 0) {
+            return 0;
+        }
+        int slotsPerWrite = Math.max(
+                FEWEST_SLOTS_PER_WRITE,
+                Math.min(MOST_SLOTS_PER_WRITE, FEWEST_SLOTS_PER_WRITE * BUSY_PROPOSALS / proposals));
+        return flights.getLast().sentNanos + usualWriteNanos / slotsPerWrite - platform.nanoTime();
     }
 
     @Nullable
