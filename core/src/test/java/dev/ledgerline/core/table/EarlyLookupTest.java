@@ -15,12 +15,14 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -225,6 +227,29 @@ class EarlyLookupTest {
         assertThat(heir.table().merges().commit(merge)).isEqualTo(cluster.model.apply(Edit.remove("file-5")));
 
         assertThat(steps).filteredOn(StoreStep.Kind.READ.of("/log/")).hasSizeLessThan(commits / 3);
+    }
+
+    @Test
+    void aCheckpointFetchesNoSlotThatTheMemoryCacheHasDropped() {
+        Cluster.Node heir = warmed(cluster.startFarAway("heir"));
+        TableFixture.takeOver(heir.table());
+        heir.append(6);
+        Set<String> written = new HashSet<>();
+        heir.store.onEveryStep(step -> written.add(step.isWrite() ? step.name() : ""));
+        IntStream.range(0, 3).forEach(i -> heir.commit(Edit.add("unfolded-" + i, 1)));
+        Set<String> slots = Set.copyOf(written);
+        heir.resources.resources().cache().clear();
+        List<StoreStep> steps = heir.store.recordSteps();
+
+        assertThat(heir.ledger.checkpointDue()).isTrue();
+
+        // The root's own slot is looked at before the root is written, and the last one with each new slot.
+        assertThat(steps.stream()
+                        .filter(StoreStep.Kind.READ.of("/log/"))
+                        .map(StoreStep::name)
+                        .filter(slots::contains)
+                        .distinct())
+                .hasSizeLessThan(3);
     }
 
     /** Vacuum has deleted file-1 and file-6, and file-2 and file-4 have been removed since. */

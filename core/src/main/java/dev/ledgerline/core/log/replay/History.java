@@ -164,7 +164,10 @@ public final class History {
                 && root.slot() >= Math.max(head.firstSlot(), head.upkeep().repairedSlot())
                 && head.upkeep().damaged().isEmpty()) {
             try {
-                return new Replay(storage, log, Transitions.trusting(storage), root).toVersion(head, version);
+                // The memory cache is quick to drop a new slot, and a busy table's checkpoints cannot wait for the
+                // store.
+                SlotReader slots = log.readPast(root.slot() + 1, root.slot(), head.slot());
+                return new Replay(storage, log, Transitions.trusting(storage), root).toVersion(head, version, slots);
             } catch (CorruptException e) {
                 LOG.debug("Looking for another root: {}", e.detail());
             }

@@ -21,7 +21,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -270,14 +269,18 @@ public final class Versions {
      * The same up to the version of {@code head}. Slots that this process has followed come from its own disk, so one that
      * has taken over checks an open merge without fetching thousands.
      *
-     * @param earliestSlot no commit that is wanted lies before it, which spares a search of the whole log
+     * @param slotOfAfter that of a sequencer's state at version {@code after}, which spares a search of the log, or else 0
      */
-    public void forEachSince(TableState head, long after, long earliestSlot, Consumer<Entry.Commit> reader) {
-        LongFunction<SlotReader> slots = first -> log.readPast(first, head.slot(), head.slot());
-        forEachWhile(head, after, head.version(), earliestSlot, slots, (slot, commit) -> {
-            reader.accept(commit);
-            return true;
-        });
+    public void forEachSince(TableState head, long after, long slotOfAfter, Consumer<Entry.Commit> reader) {
+        if (after < head.version()) {
+            long first = slotOfAfter > kept(head).firstSlot()
+                    ? slotOfAfter
+                    : slotOf(head, after + 1).number();
+            forEachIn(log.readPast(first, head.slot(), head.slot()), first, after, head.version(), (slot, commit) -> {
+                reader.accept(commit);
+                return true;
+            });
+        }
     }
 
     /** Like {@link #forEach}, until {@code reader} returns false. */
@@ -287,25 +290,20 @@ public final class Versions {
 
     void forEachWhile(
             TableState head, long after, long last, long earliestSlot, BiPredicate<Slot, Entry.Commit> reader) {
-        forEachWhile(head, after, last, earliestSlot, first -> log.readKeeping(first, head.slot()), reader);
+        if (after < last) {
+            long first = slotOf(head, after + 1, earliestSlot).number();
+            forEachIn(log.readKeeping(first, head.slot()), first, after, last, reader);
+        }
     }
 
-    private void forEachWhile(
-            TableState head,
-            long after,
-            long last,
-            long earliestSlot,
-            LongFunction<SlotReader> slots,
-            BiPredicate<Slot, Entry.Commit> reader) {
-        if (after >= last) {
-            return;
-        }
-        Slot first = slotOf(head, after + 1, earliestSlot);
-        AtomicLong next = new AtomicLong(first.number());
-        AtomicLong term = new AtomicLong(first.term());
+    /** @param first the number of the first of {@code slots}, which is not void */
+    private void forEachIn(
+            SlotReader slots, long first, long after, long last, BiPredicate<Slot, Entry.Commit> reader) {
+        AtomicLong next = new AtomicLong(first);
+        AtomicLong term = new AtomicLong();
         AtomicLong reached = new AtomicLong(after);
-        slots.apply(next.get()).forEachWhile(slot -> {
-            if (slot.isFence()) {
+        slots.forEachWhile(slot -> {
+            if (slot.isFence() || slot.number() == first) {
                 term.set(slot.term());
             }
             for (Entry.Commit commit : slot.isVoidAfter(term.get()) ? List.<Entry.Commit>of() : slot.commits()) {
