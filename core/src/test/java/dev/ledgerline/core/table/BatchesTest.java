@@ -12,6 +12,7 @@ import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -184,6 +185,23 @@ class BatchesTest {
         begin(5);
 
         assertThat(calls).hasSize(CALLS + 5);
+    }
+
+    @Test
+    void noCommitIsPreparedWhileTheSerialStepHasEnoughBeforeIt() {
+        sequencer.append(1);
+        byte[] lines = Edit.add("one too many", 1).jsonLines(true);
+        List<Pending<CommitResult>> late = new ArrayList<>();
+        sequencer.pauseAt(StoreStep.Kind.CREATE.of("/log/"), () -> {
+            IntStream.range(0, 600)
+                    .forEach(i -> sequencer.table().log().sequencer().begin(draft -> List.of()));
+            late.add(Pending.begin(() -> sequencer.table().beginCommit(lines, lines.length, CommitOptions.NONE)));
+        });
+
+        sequencer.append(1);
+
+        assertRefused(ErrorCode.BUSY, late.get(0)::finish).hasMessageContaining("Nothing was written");
+        sequencer.assertCurrent();
     }
 
     /** Leaves the table at version 2. */

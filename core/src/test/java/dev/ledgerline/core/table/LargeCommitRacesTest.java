@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sort.Change;
@@ -116,23 +118,27 @@ class LargeCommitRacesTest {
 
     @Test
     void aSmallCommitThatOneOfManyRunsOvertakesSearchesThemOutsideTheSerialStep() {
-        node.append(1);
-        Change small = node.stored(adding(1, "-small"));
+        Cluster.Node remote = cluster.startRemote("");
+        remote.append(1);
         Change many = Change.concat(IntStream.range(0, 200)
-                .mapToObj(i -> node.stored(adding(2, "-" + i)))
+                .mapToObj(i -> remote.stored(adding(2, "-" + i)))
                 .toList());
+        byte[] lines = Edit.add("f0-small", 1).jsonLines(true);
+        List<Pending<CommitResult>> small = new ArrayList<>();
         List<StoreStep> inDraft = new ArrayList<>();
-        node.pauseAt(step -> step.name().endsWith(".use"), () -> {
-            node.table().commit(many, CommitOptions.NONE);
-            node.resources.resources().cache().clear();
-            node.store.onEveryStep(step -> {
+        remote.pauseAt(StoreStep.Kind.CREATE.of("/log/"), () -> {
+            remote.resources.resources().cache().clear();
+            remote.store.onEveryStep(step -> {
                 if (isCalledFrom("PathSet") && isCalledFrom("Draft")) {
                     inDraft.add(step);
                 }
             });
+            small.add(remote.table().beginCommit(lines, lines.length, CommitOptions.NONE));
         });
 
-        assertThat(node.table().commit(small, CommitOptions.NONE)).isEqualTo(3);
+        assertThat(remote.table().commit(many, CommitOptions.NONE)).isEqualTo(2);
+
+        assertThat(small.get(0).finish().version()).isEqualTo(3);
         assertThat(inDraft).isEmpty();
     }
 

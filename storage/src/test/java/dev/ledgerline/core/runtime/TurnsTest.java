@@ -119,6 +119,7 @@ class TurnsTest {
 
     @Test
     void awaitedWorkAndItsJobsGoAheadOfAllWhateverTheyCost() {
+        turns.inTurn(new Effort(), () -> true);
         start("cheap", new Effort());
         start("cheap", new Effort());
         start("costly", spent(10));
