@@ -6,7 +6,6 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.state.Origin;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -59,7 +58,7 @@ final class FirstSlots {
      * @param wanted the version to go to, if it stands before {@code least}
      */
     long reach(long least, long wanted, String tableId, TableImage image) {
-        Features features = image.features().copyingSlots(catalog.settleSlotCopies());
+        catalog.settleFormat();
         if (state().slot() < 0) {
             // A first term's names have no id, and after a store is set back, a recovery goes on in the same folder.
             table.takeover().beginVacant();
@@ -75,7 +74,7 @@ final class FirstSlots {
             try {
                 table.takeover().attempt(seen, "");
                 submit(draft -> draft.identity() == null
-                        ? creation(tableId, image, features, wanted)
+                        ? creation(tableId, image, wanted)
                         : draft.version() < least && isUntouched(draft) ? skip(draft, image, wanted) : List.of());
                 TableState root = table.roots().write(table.head().current());
                 submit(draft -> List.of(new Entry.Checkpointed(root.version(), root.slot())));
@@ -93,10 +92,10 @@ final class FirstSlots {
         table.sequencer().submit(proposal);
     }
 
-    private List<Entry> creation(String tableId, TableImage image, Features features, long version) {
+    private List<Entry> creation(String tableId, TableImage image, long version) {
         long nowMillis = table.clock().latestMillis();
         return List.of(
-                new Entry.FeaturesRequired(features),
+                new Entry.FeaturesRequired(image.features()),
                 new Entry.Created(
                         tableId,
                         image.definition(),

@@ -44,8 +44,7 @@ record TableImage(
     static TableImage of(TableState state) {
         Layout layout = state.layout();
         return new TableImage(
-                // How slots are written is the store's choice, and no part of a version.
-                state.features().copyingSlots(false),
+                state.features(),
                 state.id(),
                 state.version(),
                 state.timeMillis(),

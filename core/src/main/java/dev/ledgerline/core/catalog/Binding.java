@@ -100,12 +100,6 @@ public final class Binding {
         return true;
     }
 
-    /** For a takeover that has created its marker: whether that may outlast the log. */
-    public boolean isCondemned() {
-        Published own = published;
-        return own != null && own.catalog().isCondemned(own.record());
-    }
-
     /** Makes sure, once, that the record has both its copies. Its publisher may have died between them. */
     public void renewRecord() {
         Published own = published;

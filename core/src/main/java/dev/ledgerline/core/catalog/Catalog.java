@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.format4.TermMarkers;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
@@ -34,7 +35,6 @@ public final class Catalog {
     private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Pattern NUMBER = Pattern.compile("\\d{12}(-copy\\d*)?");
     private static final String MARK = FOLDER + "_migrated";
-    private static final String SLOT_COPIES = FOLDER + "_slot-copies";
     /** People and tools may leave other things among the records. */
     private static final int LISTED = 8;
 
@@ -101,20 +101,14 @@ public final class Catalog {
         return mark == null ? root.folders("").stream().filter(Catalog::isName).toList() : mark.unexamined();
     }
 
-    /**
-     * Whether new logs store a copy beside each slot, which 0.4.0 does not read. It must be asked before the store is marked
-     * or gets a record, since only a store with neither begins to.
-     */
-    public boolean settleSlotCopies() {
-        if (root.read(SLOT_COPIES) != null) {
-            return true;
-        } else if (isMarked()
-                || names().stream().anyMatch(name -> newestNumber(name).isPresent() || hasOldLog(name))) {
-            // Those may come from a process that has settled it meanwhile.
-            return root.read(SLOT_COPIES) != null;
+    /** Lets a store begin in format 5. It must come before the store is marked or gets a record, since only one with neither does. */
+    public void settleFormat() {
+        FormatMark format = new FormatMark(root);
+        if (!format.exists()
+                && !isMarked()
+                && names().stream().noneMatch(name -> newestNumber(name).isPresent() || hasOldLog(name))) {
+            format.create();
         }
-        Envelope.WITNESS.create(root, SLOT_COPIES, "");
-        return true;
     }
 
     private boolean hasOldLog(String name) {
@@ -227,7 +221,8 @@ public final class Catalog {
                 Envelope.CATALOG.create(root, nameOf(name, 0), last);
             }
             if (last != null && last.placement() != null) {
-                condemn(last, last.placement());
+                new TermMarkers(last.placement().logFolder(root))
+                        .condemn(root, FOLDER + name + "/", last.number(), () -> hasSuccessor(last));
             }
             String copy = new RecordCopies(root, name, next.number()).objectName(1);
             boolean isFirst = root.size(copy) < 0 && Envelope.CATALOG.create(root, nameOf(name, next.number()), next);
@@ -311,27 +306,6 @@ public final class Catalog {
         IoClass.LOG.run(
                 () -> cores.forEachBlocking(2, i -> holds[i] = i == 0 ? !hasSuccessor(record) : isKept(record)));
         return holds[0] && holds[1];
-    }
-
-    /** Reads and commits rest on a log's marker alone. A takeover that makes one too late for this finds the object. */
-    private void condemn(CatalogRecord record, Placement log) {
-        Envelope.WITNESS.create(root, condemnationOf(record), "");
-        try {
-            new TermMarkers(log.logFolder(root)).endAll();
-        } catch (StoreException e) {
-            // Once another has done all this, the log's folder may be removed.
-            if (!hasSuccessor(record)) {
-                throw e;
-            }
-        }
-    }
-
-    boolean isCondemned(CatalogRecord record) {
-        return root.read(condemnationOf(record)) != null;
-    }
-
-    private static String condemnationOf(CatalogRecord record) {
-        return FOLDER + record.name() + "/condemned-" + Ordinals.ascending(record.number());
     }
 
     boolean hasSuccessor(CatalogRecord record) {

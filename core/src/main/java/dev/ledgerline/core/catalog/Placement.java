@@ -14,9 +14,6 @@ import java.util.HexFormat;
  */
 public record Placement(@Tag("l") String location, @Tag("i") String incarnation) {
 
-    /** In a log's folder. */
-    public static final String MARKERS = "terms/";
-
     /** In a table's folder, what is not data. */
     public static final String METADATA = "_ledgerline";
 

@@ -86,6 +86,7 @@ public final class Router {
         this.recovery = recovery;
         this.failover = new Failover(table, peers, members, probe, proof, new PeerLine());
         head.outlastTermsWith(failover::outlast);
+        table.takeover().endTenuresOf(sequencer -> peers.suspicion(sequencer.address()) >= 1);
     }
 
     public long send(Request request) {

@@ -14,6 +14,7 @@ import dev.ledgerline.core.log.snapshot.LiveRun;
 import dev.ledgerline.core.log.snapshot.Rows;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.tenure.Term;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,9 +28,10 @@ public sealed interface Entry {
     /**
      * A term begins, and the one before it ends with the slot before. Its slot is never deleted, so no term is followed twice.
      *
-     * @param marked whether reads may take the sequencer's word for the end of the log, without a probe, while its marker exists
+     * @param marked whether reads may take the sequencer's word for the end of the log, without a probe, until the term ends
      * @param ordinal how many terms came before it, if all that formats 1 and 2 wrote counts as one
-     * @param format the newest format that its process reads, or 0 if that is format 1
+     * @param format the newest format that its process reads, or 0 if that is format 1. Without a tenure it is at most 4
+     * @param tenure null before format 5
      */
     @Tag("fence")
     record Fence(
@@ -37,11 +39,26 @@ public sealed interface Entry {
             @Tag("a") String address,
             @Tag("k") boolean marked,
             @Tag("o") long ordinal,
-            @Tag("f") int format)
+            @Tag("f") int format,
+            @Tag("t") @Nullable Long tenure)
             implements Entry {
+        /** One without a tenure. */
+        public Fence(long term, String address, boolean marked, long ordinal, int format) {
+            this(term, address, marked, ordinal, format, null);
+        }
+
         /** A fence of this process. */
-        public Fence(long term, String address, boolean marked, long ordinal) {
-            this(term, address, marked, ordinal, Envelope.FORMAT_VERSION);
+        public static Fence of(Term term, String address, boolean marked, long ordinal) {
+            return new Fence(term.id(), address, marked, ordinal, formatOf(term.tenure()), term.tenure());
+        }
+
+        /** The format of a log whose last term has this tenure. */
+        public static int formatOf(@Nullable Long tenure) {
+            return tenure == null ? Envelope.FORMAT_VERSION : Envelope.NEWEST_FORMAT;
+        }
+
+        public Term asTerm() {
+            return new Term(term, tenure);
         }
 
         static Fence stray(long term) {

@@ -31,12 +31,9 @@ public record Features(
     /** For writers: every entry under the imported root has a spare, and a new one needs it. */
     private static final String SPARES = "spares";
 
-    /** For readers: a slot that only its {@linkplain SlotCopy copy} shows may have been acknowledged. */
-    private static final String SLOT_COPIES = "slot-copies";
-
     /** Those that this release knows. */
-    private static final Set<String> KNOWN = Set.of(
-            EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES, SLOT_COPIES);
+    private static final Set<String> KNOWN =
+            Set.of(EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
@@ -110,15 +107,6 @@ public record Features(
     public Features keepingSpares(boolean keeps) {
         Stream<String> others = writers.stream().filter(name -> !name.equals(SPARES));
         return new Features(readers, (keeps ? Stream.concat(others, Stream.of(SPARES)) : others).toList());
-    }
-
-    public boolean copiesSlots() {
-        return readers.contains(SLOT_COPIES);
-    }
-
-    public Features copyingSlots(boolean copies) {
-        Stream<String> others = readers.stream().filter(name -> !name.equals(SLOT_COPIES));
-        return new Features((copies ? Stream.concat(others, Stream.of(SLOT_COPIES)) : others).toList(), writers);
     }
 
     public boolean isWritable() {

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.catalog.Binding;
-import dev.ledgerline.core.catalog.TermMarkers;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.format4.TermMarkers;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.SideBySide;

@@ -2,6 +2,7 @@ package dev.ledgerline.core.log;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.envelope.Versioned;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ public record Slot(
         @Tag("v") long version,
         @Tag("t") long timeMillis,
         @Tag("u") int unconfirmed,
-        @Tag("e") List<Entry> entries) {
+        @Tag("e") List<Entry> entries)
+        implements Versioned {
     /** So many of a stored slot's first bytes hold its stamp. */
     public static final int STAMP_BYTES = 64;
 
@@ -39,6 +41,13 @@ public record Slot(
 
     public @Nullable Stamp stamp() {
         return digest == null ? null : new Stamp(term, digest);
+    }
+
+    /** No reader gets to a term's other slots but by its fence, or a root. */
+    @Override
+    public int format() {
+        return Entry.Fence.formatOf(
+                !entries.isEmpty() && entries.get(0) instanceof Entry.Fence fence ? fence.tenure() : null);
     }
 
     /** The last slot that was known to be durable when this one was sent. */

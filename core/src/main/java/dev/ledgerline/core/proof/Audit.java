@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The checks of a log that need listings, and so are left out of commits and reads. Thread-safe. */
@@ -14,9 +15,11 @@ public final class Audit {
     private final Log log;
     private final History history;
     private final LogCheck check;
+    private final Liveness liveness;
     private volatile long auditedSlot = Long.MAX_VALUE;
 
-    public Audit(Log log, History history, LogCheck check) {
+    public Audit(Log log, History history, LogCheck check, Liveness liveness) {
+        this.liveness = liveness;
         this.log = log;
         this.history = history;
         this.check = check;
@@ -33,6 +36,7 @@ public final class Audit {
         check.heedNotices();
         if (listsSlots) {
             log.copyWatch().look();
+            Optional.ofNullable(known.lastTerm()).ifPresent(liveness::audit);
         }
         if (listsSlots && known.identity() != null && check.requireBase(LogCheck.lastOf(known))) {
             requireNoHoleUpTo(known);

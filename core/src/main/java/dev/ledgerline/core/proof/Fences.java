@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -14,10 +15,10 @@ import java.util.function.Supplier;
 
 /**
  * Ends terms. A term's slots have names of their own, so its sequencer can always store more. Which of them are in the
- * log is settled by the next term's fence, whose writer reads the log only once the term has its end record. Thread-safe.
+ * log is settled by the next term's fence, whose writer reads the log only once the term has ended. Thread-safe.
  */
 public final class Fences {
-    /** Whoever has deleted a marker has long written its fence by then. */
+    /** Whoever has ended a term has long written its fence by then. */
     public static final Duration WRITTEN_WITHIN = Duration.ofSeconds(1);
 
     private static final Duration LOOKS_APART = Duration.ofMillis(25);
@@ -25,31 +26,36 @@ public final class Fences {
     private final Log log;
     private final Platform platform;
     private final LogCheck check;
+    private final Liveness liveness;
     private final Supplier<TableState> look;
 
     /** @param look reads the log to its end */
-    public Fences(Log log, Platform platform, LogCheck check, Supplier<TableState> look) {
+    public Fences(Log log, Platform platform, LogCheck check, Liveness liveness, Supplier<TableState> look) {
         this.log = log;
         this.platform = platform;
         this.check = check;
+        this.liveness = liveness;
         this.look = look;
     }
 
-    /** Returns false if a rival came first. {@code end} must have been read after its term had its end record. */
+    /** Returns false if a rival came first. {@code end} must have been read after its term had ended. */
     public boolean write(TableState end, Entry.Fence fence) {
         return create(end, fence, List.of(fence));
     }
 
     /** The same for a term that nobody leads, so that any coordinator takes over at once. */
     public boolean writeVacant(TableState end, long ordinal) {
-        Entry.Fence fence = new Entry.Fence(platform.randomLong(), "", false, ordinal);
+        Term term = liveness.goesOnInTenure(end) ? liveness.newTenuredTerm() : new Term(platform.randomLong(), null);
+        Entry.Fence fence = Entry.Fence.of(term, "", false, ordinal);
         return create(end, fence, List.of(fence, new Entry.Resigned()));
     }
 
-    /** Whether the log has the last slot of {@code found}, whose term has lost its marker. Ends the term if nobody else does. */
+    /** Whether the log has the last slot of {@code found}, whose term is gone. Writes the next fence if nobody else does. */
     public boolean awaitVerdict(TableState found) {
         long ordinal = found.termOrdinal();
-        long deadlineNanos = platform.nanoTime() + WRITTEN_WITHIN.toNanos();
+        Term last = found.lastTerm();
+        Duration waited = last == null ? Duration.ZERO : liveness.sinceEndOfTenure(last);
+        long deadlineNanos = platform.nanoTime() + WRITTEN_WITHIN.minus(waited).toNanos();
         while (true) {
             boolean isKnown = log.terms().newest() > ordinal;
             Slot next = log.terms().readFence(ordinal + 1);
@@ -69,9 +75,8 @@ public final class Fences {
     }
 
     private void end(long ordinal, TableState found) {
-        Slot.Stamp last = found.stamp();
-        // A marker that is merely absent may come back.
-        Long unended = last == null || log.markers().hasEnded(last.term()) ? null : last.term();
+        Term last = found.lastTerm();
+        Term unended = last == null || liveness.hasEnded(last) ? null : last;
         TableState end = look.get();
         if (end.termOrdinal() <= ordinal) {
             // A fence must not hide a loss.
@@ -86,7 +91,7 @@ public final class Fences {
             if (unended == null) {
                 writeVacant(end, ordinal + 1);
             } else {
-                log.markers().end(unended);
+                liveness.end(unended);
             }
         }
     }

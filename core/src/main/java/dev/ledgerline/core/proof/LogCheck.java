@@ -37,6 +37,7 @@ public final class LogCheck {
     private final Storage storage;
     private final Log log;
     private final History history;
+    private final Liveness liveness;
     private final LocalMilestone localMilestone;
     private final SlotRepair repair;
     private volatile @Nullable SlotId lost;
@@ -45,7 +46,8 @@ public final class LogCheck {
     /** A slot that a process knows the store to have had. A fence may leave out one that is not confirmed. */
     public record Seen(SlotId slot, boolean confirmed) {}
 
-    public LogCheck(Storage storage, Log log, History history) {
+    public LogCheck(Storage storage, Log log, History history, Liveness liveness) {
+        this.liveness = liveness;
         this.history = history;
         this.storage = storage;
         this.log = log;
@@ -123,7 +125,7 @@ public final class LogCheck {
     }
 
     /**
-     * For an end of the log that has been read, and that no sequencer with a marker vouches for. Stops the table if the log
+     * For an end of the log that has been read, and that no sequencer in force vouches for. Stops the table if the log
      * lacks a slot that another process has seen, or that may have been acknowledged.
      *
      * @return whether there is a later such slot, which the log has by now
@@ -285,6 +287,11 @@ public final class LogCheck {
                 state.slot(), Objects.requireNonNull(state.stamp()), state.version(), state.digest());
     }
 
+    /** Stops the table for what other processes have missed. If the store fails, that is left to the next audit. */
+    public void tryToHeedLosses() {
+        tryTo("look for notices", this::heedLosses);
+    }
+
     private void heedLosses() {
         for (SlotId missed : log.notices().list()) {
             require(missed);
@@ -306,8 +313,8 @@ public final class LogCheck {
                 log.notices().leave(missed);
             }
         });
-        // Whoever finds no marker looks for notices, and a takeover does so once it has made its own.
-        tryTo("end the terms", log.markers()::endAll);
+        // Whoever finds a term ended looks for notices, and a takeover does so once its own term can be found.
+        tryTo("end the terms", liveness::endAll);
         return loss;
     }
 

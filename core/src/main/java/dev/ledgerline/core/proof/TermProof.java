@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,22 +22,33 @@ import org.jspecify.annotations.Nullable;
  * in turn. A remote store is asked side by side, by reads that all of the table's requests share. Thread-safe.
  */
 public final class TermProof {
-    /** The first two say that nobody has set out to end the term. The others find damage, and copies by hand. */
+    /** The first three say that nobody has set out to end the term. Most others find damage, and copies by hand. */
     public enum Question {
+        /** One look answers it for all tables. */
+        HAS_TENURE,
+        /** These two take its place in format 4. */
         HAS_MARKER,
         HAS_NO_END,
         /** The store has not been emptied. */
         HAS_OWN_RECORD,
-        /** A restore by hand can undo slots and spare the marker. */
+        /** A restore by hand can undo slots and spare the term. */
         HAS_SLOT,
         /** It also spares a slot that lands between its listing and its deletes. */
         HAS_SLOT_BEFORE,
         /** A copy that overwrites the fence spares the term's slots, but hides them from a replay. */
         HAS_OWN_FENCE,
-        /** A copy can bring back the marker of a term that has ended. */
+        /** A term that has resigned gets no record, and a copy by hand can undo one. */
         HAS_NO_LATER_FENCE,
-        /** Or that of a table that has. */
-        HAS_NO_LATER_RECORD
+        /** A damaged log is replaced without a seal, and a paused heir may put its fence into a folder that was removed. */
+        HAS_NO_LATER_RECORD;
+
+        boolean concerns(Entry.Fence term) {
+            return switch (this) {
+                case HAS_TENURE -> term.tenure() != null;
+                case HAS_MARKER, HAS_NO_END -> term.tenure() == null;
+                default -> true;
+            };
+        }
     }
 
     /** Who asks which questions. */
@@ -44,6 +56,7 @@ public final class TermProof {
         /** Begins after the read has arrived. */
         READ(
                 Haste.USUAL,
+                Question.HAS_TENURE,
                 Question.HAS_MARKER,
                 Question.HAS_NO_END,
                 Question.HAS_SLOT,
@@ -56,11 +69,20 @@ public final class TermProof {
                 Question.HAS_SLOT,
                 Question.HAS_SLOT_BEFORE,
                 Question.HAS_OWN_FENCE,
-                Question.HAS_NO_LATER_FENCE),
+                Question.HAS_NO_LATER_FENCE,
+                Question.HAS_NO_LATER_RECORD),
         /** Begins once the slot is durable. */
-        AFTER_WRITE(Haste.URGENT, Question.HAS_MARKER, Question.HAS_NO_END),
-        /** The marker of a condemned log may have come too late to be ended with it. */
-        AFTER_CONDEMNED_WRITE(Haste.URGENT, Question.HAS_MARKER, Question.HAS_NO_END, Question.HAS_NO_LATER_RECORD);
+        AFTER_WRITE(Haste.URGENT, Question.HAS_TENURE, Question.HAS_MARKER, Question.HAS_NO_END),
+        /**
+         * The same where the checks beside the write may not do. A term's first copy is all that shows the loss of its fence.
+         * And during a long write, the store may have lost the record that ended the term.
+         */
+        AFTER_DOUBTFUL_WRITE(
+                Haste.URGENT,
+                Question.HAS_TENURE,
+                Question.HAS_SLOT,
+                Question.HAS_NO_LATER_FENCE,
+                Question.HAS_NO_LATER_RECORD);
 
         private final Haste haste;
 
@@ -70,6 +92,10 @@ public final class TermProof {
         Purpose(Haste haste, Question... questions) {
             this.haste = haste;
             this.questions = List.of(questions);
+        }
+
+        private Stream<Question> about(Claim claim) {
+            return questions.stream().filter(question -> question.concerns(claim.term()));
         }
     }
 
@@ -86,16 +112,16 @@ public final class TermProof {
 
     private final IoScheduler io;
     private final Log log;
-    private final Marker marker;
+    private final Liveness liveness;
     private final LogCheck check;
     private final Map<Question, SharedRead<Claim>> reads = new EnumMap<>(Question.class);
     private final AtomicLong begunInTurn = new AtomicLong();
     private volatile @Nullable Held lastHeld;
 
-    public TermProof(Storage storage, Log log, Marker marker, LogCheck check) {
+    public TermProof(Storage storage, Log log, Liveness liveness, LogCheck check) {
         this.io = storage.resources().io();
         this.log = log;
-        this.marker = marker;
+        this.liveness = liveness;
         this.check = check;
         for (Question question : Question.values()) {
             reads.put(question, io.share(claim -> ask(question, claim), Claim::covers));
@@ -106,13 +132,14 @@ public final class TermProof {
         Entry.Fence term = claim.term();
         long number = claim.slot().number();
         return switch (question) {
-            case HAS_MARKER -> marker.isStored(term);
-            case HAS_NO_END -> marker.hasNoEnd(term);
+            case HAS_TENURE -> liveness.lasts(term);
+            case HAS_MARKER -> liveness.hasMarker(term);
+            case HAS_NO_END -> liveness.hasNoEndRecord(term);
             case HAS_OWN_RECORD -> log.binding().isKept();
             case HAS_SLOT -> log.holds(claim.slot());
             case HAS_SLOT_BEFORE -> number <= log.terms().firstSlotOf(term.ordinal()) || log.isStored(number - 1);
             case HAS_OWN_FENCE -> !log.terms().isReplaced(term.ordinal());
-            case HAS_NO_LATER_FENCE -> marker.isOfLastTerm(term);
+            case HAS_NO_LATER_FENCE -> liveness.isOfLastTerm(term);
             case HAS_NO_LATER_RECORD -> !log.binding().hasSuccessor();
         };
     }
@@ -120,14 +147,20 @@ public final class TermProof {
     /** Asks by shared reads, which begin after this call has. Their wait ends with false if the store does not tell. */
     public SharedRead.Wait begin(Purpose purpose, Claim claim) {
         SharedRead.Wait wait = io.newWait(purpose.haste);
-        purpose.questions.forEach(question -> wait.require(Objects.requireNonNull(reads.get(question)), claim));
+        purpose.about(claim).forEach(question -> {
+            if (question == Question.HAS_TENURE) {
+                liveness.prove(claim.term(), wait);
+            } else {
+                wait.require(Objects.requireNonNull(reads.get(question)), claim);
+            }
+        });
         return wait;
     }
 
     /** Asks by requests of the caller's own, and throws if the store does not tell. Returns the questions that got a no. */
     public Set<Question> refuted(Purpose purpose, Claim claim) {
         Set<Question> refuted = ConcurrentHashMap.newKeySet();
-        check.together(purpose.questions.stream()
+        check.together(purpose.about(claim)
                 .<Runnable>map(question -> () -> {
                     if (!ask(question, claim)) {
                         refuted.add(question);
@@ -149,7 +182,7 @@ public final class TermProof {
             return true;
         }
         long number = begunInTurn.incrementAndGet();
-        boolean holds = Purpose.READ.questions.stream().allMatch(question -> ask(question, claim));
+        boolean holds = Purpose.READ.about(claim).allMatch(question -> ask(question, claim));
         if (holds) {
             lastHeld = new Held(number, claim);
         }

@@ -21,7 +21,7 @@ public final class Feed {
     /** A little below what a message between coordinators may hold. */
     private static final long MAX_RECENT_BYTES = 4 << 20;
 
-    /** Longer than a full collection of a small heap, since a reader that gives up may cost the sequencer its marker. */
+    /** Longer than a full collection of a small heap, since a reader that gives up may cost the sequencer its term. */
     private static final Duration PATIENCE = Duration.ofMillis(600);
 
     /** In a directory the answer only spares a listing. */
@@ -136,7 +136,7 @@ public final class Feed {
         if (isDue
                 && sequencer != null
                 && sequencer.equals(missed)
-                && !head.marker().isGone(sequencer)) {
+                && !head.liveness().isGone(sequencer)) {
             ask(known);
         }
     }

@@ -13,8 +13,8 @@ import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Transitions;
 import dev.ledgerline.core.proof.Audit;
 import dev.ledgerline.core.proof.Fences;
+import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
-import dev.ledgerline.core.proof.Marker;
 import dev.ledgerline.core.proof.SetBackCheck;
 import dev.ledgerline.core.proof.TermProof;
 import dev.ledgerline.core.proof.TermProof.Claim;
@@ -24,6 +24,7 @@ import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ public final class Head {
     private final Log log;
     private final History history;
     private final Leadership leadership;
-    private final Marker marker;
+    private final Liveness liveness;
     private final TermProof proofs;
     private final Fences fences;
     private final LogCheck check;
@@ -90,20 +91,20 @@ public final class Head {
         }
     }
 
-    Head(Storage storage, Log log, History history, Leadership leadership, SetBackCheck setBack) {
+    Head(Storage storage, Log log, History history, Leadership leadership, SetBackCheck setBack, Tenures tenures) {
         this.storage = storage;
         this.platform = storage.platform();
         this.log = log;
         this.history = history;
         this.leadership = leadership;
-        this.check = new LogCheck(storage, log, history);
-        this.audit = new Audit(log, history, check);
-        this.marker = new Marker(log);
-        this.proofs = new TermProof(storage, log, marker, check);
-        this.fences = new Fences(log, platform, check, this::lookNow);
-        this.reader = new TailReader(storage, log, history, leadership, check, marker, setBack);
+        this.liveness = new Liveness(log, tenures, this::peek);
+        this.check = new LogCheck(storage, log, history, liveness);
+        this.audit = new Audit(log, history, check, liveness);
+        this.proofs = new TermProof(storage, log, liveness, check);
+        this.fences = new Fences(log, platform, check, liveness, this::lookNow);
+        this.reader = new TailReader(storage, log, history, leadership, check, liveness, setBack);
         this.watermark = new HighWatermark(
-                log, platform, marker, fences, leadership, this::peek, found -> sequencersWord.applyAsLong(found));
+                log, platform, liveness, fences, leadership, this::peek, found -> sequencersWord.applyAsLong(found));
         this.probes = new Combiner<>(platform, this::runProbe);
     }
 
@@ -145,7 +146,7 @@ public final class Head {
     private <T> T ahead(Function<TableState, T> work, boolean triesNextTerm, Consumer<TableState> proven) {
         TableState known = peek();
         Entry.Fence term = known.sequencer();
-        if (term != null && marker.isInForce(term) && !check.isStopped()) {
+        if (term != null && liveness.isInForce(term) && !check.isStopped()) {
             long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
             TableState likely = peek();
             if (last >= 0 && likely.slot() >= last && term.equals(likely.sequencer())) {
@@ -225,7 +226,7 @@ public final class Head {
     private TailReader.@Nullable Word wordAt(TableState known) {
         Entry.Fence term = known.sequencer();
         // A sequencer of an earlier format could not read the question.
-        if (term == null || term.format() < Envelope.FORMAT_VERSION || marker.isGone(term)) {
+        if (term == null || term.format() < Envelope.FORMAT_VERSION || liveness.isGone(term)) {
             return null;
         }
         long last = leads(known) ? lastSlot.get() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
@@ -281,12 +282,12 @@ public final class Head {
         }
     }
 
-    /** Lets this process read a store in which it may not delete a marker. */
+    /** Lets this process read a store in which it may not end a term. */
     public void serveNoClients() {
         watermark.serveNoClients();
     }
 
-    /** Like {@link #current}, without resting on a marker. Callers that wait together share a probe. */
+    /** Like {@link #current}, without the sequencer's word. Callers that wait together share a probe. */
     public TableState probe() {
         return probe(null);
     }
@@ -394,8 +395,8 @@ public final class Head {
         return proofs;
     }
 
-    Marker marker() {
-        return marker;
+    public Liveness liveness() {
+        return liveness;
     }
 
     /** Takes the fence that this process has just written behind {@code end}. */
@@ -494,7 +495,7 @@ public final class Head {
                 TableState known = peek();
                 TableState end = reader.readToEnd(known, word);
                 boolean isVouchedFor =
-                        word != null && word.term().equals(end.sequencer()) && !marker.isGone(word.term());
+                        word != null && word.term().equals(end.sequencer()) && !liveness.isGone(word.term());
                 return new Reading(
                         known, !isVouchedFor && check.corroborate(end) ? reader.readToEnd(known, null) : end);
             });

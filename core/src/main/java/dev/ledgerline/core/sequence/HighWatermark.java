@@ -6,9 +6,10 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.Fences;
-import dev.ledgerline.core.proof.Marker;
+import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -31,7 +32,7 @@ final class HighWatermark {
 
     private final Log log;
     private final Platform platform;
-    private final Marker marker;
+    private final Liveness liveness;
     private final Fences fences;
     private final Leadership leadership;
     private final Supplier<TableState> served;
@@ -47,14 +48,14 @@ final class HighWatermark {
     HighWatermark(
             Log log,
             Platform platform,
-            Marker marker,
+            Liveness liveness,
             Fences fences,
             Leadership leadership,
             Supplier<TableState> served,
             ToLongFunction<TableState> sequencersWord) {
         this.log = log;
         this.platform = platform;
-        this.marker = marker;
+        this.liveness = liveness;
         this.fences = fences;
         this.leadership = leadership;
         this.served = served;
@@ -70,7 +71,7 @@ final class HighWatermark {
         TableState known = served.get();
         return found.slot() < 0
                 || found.endsWithFence()
-                || (found.stamp() == null && !marker.isInForce(found.sequencer()))
+                || (found.stamp() == null && !liveness.isInForce(found.sequencer()))
                 || (found.slot() <= known.slot()
                         && known.digestAt(found.slot()).equals(OptionalLong.of(found.digest())));
     }
@@ -81,16 +82,16 @@ final class HighWatermark {
             return true;
         }
         // In formats 1 and 2, a slot that exists is in the log.
-        Slot.Stamp stamp = found.stamp();
-        if (stamp != null && (!log.isUnended(stamp.term()) || log.terms().newest() > found.termOrdinal())) {
-            return awaitVerdict(found);
-        } else if (stamp != null && found.successor() != null) {
-            return end(stamp.term());
+        Term last = found.lastTerm();
+        if (last != null && (!liveness.isUnended(last) || log.terms().newest() > found.termOrdinal())) {
+            return isStatedInTenure(found) || awaitVerdict(found);
+        } else if (last != null && last.tenure() == null && found.successor() != null) {
+            return end(last);
         }
         Entry.Fence term = found.sequencer();
         if (term != null && !awaitConfirmation(found, term)) {
-            end(term.term());
-            marker.noteGone(term);
+            end(term.asTerm());
+            liveness.noteGone(term);
         }
         return true;
     }
@@ -112,9 +113,7 @@ final class HighWatermark {
             }
             unanswered = word < 0 ? unanswered + 1 : 0;
             List<Long> listed = log.listing().list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
-            if (isConfirmedBy(listed, found)
-                    || hasMilestone(found)
-                    || log.markers().hasEnded(term.term())) {
+            if (isConfirmedBy(listed, found) || hasMilestone(found) || liveness.hasEnded(term.asTerm())) {
                 return true;
             } else if (!listed.equals(later)) {
                 later = listed;
@@ -130,6 +129,17 @@ final class HighWatermark {
     private boolean isConfirmedBy(List<Long> later, TableState found) {
         Slot newest = later.isEmpty() ? null : log.read(later.get(later.size() - 1));
         return newest != null && !newest.isStray() && newest.lastConfirmed() >= found.slot();
+    }
+
+    /** The end of a tenure leaves its quiet tables without a next fence until they are written again. */
+    private boolean isStatedInTenure(TableState found) {
+        return found.hasTenure()
+                && log.terms().newest() == found.termOrdinal()
+                && log.milestones()
+                        .newest()
+                        .filter(reached -> reached.slot() >= found.slot()
+                                && reached.stamp().equals(found.stamp()))
+                        .isPresent();
     }
 
     private boolean hasMilestone(TableState found) {
@@ -158,13 +168,13 @@ final class HighWatermark {
         }
     }
 
-    /** A store that takes no end record, such as a full one, is still read. */
-    private boolean end(long term) {
+    /** A store that takes no record of the end, such as a full one, is still read. */
+    private boolean end(Term term) {
         try {
-            log.markers().end(term);
+            liveness.end(term);
         } catch (StoreException unrecorded) {
             try {
-                log.markers().delete(term);
+                liveness.withdraw(term);
             } catch (StoreException e) {
                 requireDeniedToCommand(e);
             }

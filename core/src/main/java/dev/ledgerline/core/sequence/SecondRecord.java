@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import java.util.Objects;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.log.SlotCopy;
@@ -14,7 +15,8 @@ enum SecondRecord {
     COPY {
         @Override
         SlotCopy copyOf(TableState result, Milestone confirmed) {
-            return new SlotCopy(LogCheck.milestoneOf(result), result.termOrdinal(), confirmed);
+            long tenure = Objects.requireNonNull(Objects.requireNonNull(result.lastTerm()).tenure());
+            return new SlotCopy(LogCheck.milestoneOf(result), result.termOrdinal(), tenure, confirmed);
         }
 
         /** While the log moves, each copy states an earlier slot to be confirmed. */
@@ -24,7 +26,7 @@ enum SecondRecord {
         }
     },
 
-    /** In a store of 0.4.0 or earlier: a milestone, which follows the slot's confirmation. */
+    /** In format 4: a milestone, which follows the slot's confirmation. */
     MILESTONE {
         @Override
         @Nullable
@@ -42,7 +44,7 @@ enum SecondRecord {
 
     /** For the slot after {@code state}. A log that no record names yet needs none, and a milestone then costs nothing. */
     static SecondRecord after(TableState state, Log log) {
-        return state.features().copiesSlots() && log.binding().record() != null ? COPY : MILESTONE;
+        return state.hasTenure() && log.binding().record() != null ? COPY : MILESTONE;
     }
 
     /** What to send beside the slot that leads to {@code result}, if anything. */

@@ -63,21 +63,11 @@ public final class Sequencer {
     private boolean ended;
     private Forgetting forgetting = Forgetting.NONE;
 
-    /**
-     * @param start the state that the takeover ended with
-     * @param isCondemned whether the marker may outlast the table
-     */
-    Sequencer(
-            Storage storage,
-            Log log,
-            Head head,
-            Leadership leadership,
-            Entry.Fence fence,
-            TableState start,
-            boolean isCondemned) {
+    /** @param start the state that the takeover ended with */
+    Sequencer(Storage storage, Log log, Head head, Leadership leadership, Entry.Fence fence, TableState start) {
         this.log = log;
         this.head = head;
-        this.check = new WriteCheck(storage, log, head, fence, LogCheck.lastOf(start), isCondemned);
+        this.check = new WriteCheck(storage, log, head, fence, LogCheck.lastOf(start));
         this.leadership = leadership;
         this.fence = fence;
         this.transitions = Transitions.trusting(storage);
@@ -203,7 +193,7 @@ public final class Sequencer {
         return state.isSequencedBy(term()) && state.slot() >= pipeline.lastSent();
     }
 
-    /** False once a slot has been in flight for so long that a reader who cannot delete the marker may have served it. */
+    /** False once a slot has been in flight for so long that a reader who cannot end the term may have served it. */
     synchronized boolean knowsEnd() {
         return pipeline.isYoungerThan(WORD_LASTS);
     }
@@ -271,9 +261,9 @@ public final class Sequencer {
         return taken;
     }
 
-    /** A sequencer without its marker may have a successor, which would never catch up with a full pipeline. */
+    /** A sequencer whose term has ended may have a successor, which would never catch up with a full pipeline. */
     private boolean mayOverlap(Ticket next) {
-        return pipeline.takesAnother() && head.marker().isInForce(fence) && !next.proposal.opensSlot();
+        return pipeline.takesAnother() && head.liveness().isInForce(fence) && !next.proposal.opensSlot();
     }
 
     private synchronized @Nullable InFlightSlot inDoubt() {

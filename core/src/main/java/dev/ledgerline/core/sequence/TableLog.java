@@ -16,6 +16,7 @@ import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.SetBackCheck;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.tenure.Tenures;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +47,11 @@ public record TableLog(
     }
 
     public static TableLog open(Store root, Binding binding, Resources resources) {
-        return open(root, binding, resources, newClock(root, resources));
+        return open(root, binding, resources, newClock(root, resources), new Tenures(root, resources));
     }
 
-    public static TableLog open(Store root, Binding binding, Resources resources, RetentionClock clock) {
+    public static TableLog open(
+            Store root, Binding binding, Resources resources, RetentionClock clock, Tenures tenures) {
         Storage storage = Storage.in(binding.placement().logFolder(root), resources);
         Log log = new Log(storage, binding);
         Roots roots = new Roots(storage, log);
@@ -57,7 +59,7 @@ public record TableLog(
         Leadership leadership = new Leadership();
         Versions versions = new Versions(log, roots, new StoreDates(storage.store(), clock), clock);
         SetBackCheck setBack = new SetBackCheck(storage, binding.placement().folder(root), versions.witnesses());
-        Head head = new Head(storage, log, history, leadership, setBack);
+        Head head = new Head(storage, log, history, leadership, setBack, tenures);
         return new TableLog(
                 binding.name(),
                 storage,

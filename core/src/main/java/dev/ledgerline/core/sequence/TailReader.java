@@ -9,8 +9,8 @@ import dev.ledgerline.core.log.replay.Replay;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Transitions;
+import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
-import dev.ledgerline.core.proof.Marker;
 import dev.ledgerline.core.proof.SetBackCheck;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
@@ -43,7 +43,7 @@ final class TailReader {
     private final History history;
     private final Leadership leadership;
     private final LogCheck check;
-    private final Marker marker;
+    private final Liveness liveness;
     private final SetBackCheck setBack;
     private final Platform platform;
     private final Lock returning;
@@ -62,7 +62,7 @@ final class TailReader {
             History history,
             Leadership leadership,
             LogCheck check,
-            Marker marker,
+            Liveness liveness,
             SetBackCheck setBack) {
         this.setBack = setBack;
         this.storage = storage;
@@ -70,7 +70,7 @@ final class TailReader {
         this.history = history;
         this.leadership = leadership;
         this.check = check;
-        this.marker = marker;
+        this.liveness = liveness;
         this.platform = storage.platform();
         this.returning = platform.newLock();
     }
@@ -177,7 +177,7 @@ final class TailReader {
             if (word != null
                     && word.term().equals(next.sequencer())
                     && next.slot() >= word.lastSlot()
-                    && marker.exists(word.term())) {
+                    && liveness.lasts(word.term())) {
                 return next;
             }
             Sequencer own = leadership.sequencer();

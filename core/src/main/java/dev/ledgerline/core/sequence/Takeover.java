@@ -3,22 +3,24 @@ package dev.ledgerline.core.sequence;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.replay.VacuumWitnesses;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.Fences;
+import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,32 +29,39 @@ import org.slf4j.LoggerFactory;
 public final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
     private static final int MAX_ROUNDS = 6;
-    private static final int MARKER_ATTEMPTS = 3;
     private static final int WORTH_PRUNING = 32;
 
     private final Storage storage;
     private final Log log;
     private final Head head;
     private final Leadership leadership;
+    private final Liveness liveness;
     private final Platform platform;
     private final Lock turn;
     private final Lock inheriting;
+    private volatile Predicate<Entry.Fence> hasFailed = term -> false;
     private volatile long abstainUntilNanos;
-    private volatile @Nullable Long markingSinceNanos;
+    private volatile @Nullable Long writingSinceNanos;
 
     // Only the thread that renews uses these.
-    private Entry.@Nullable Fence unmarked;
-    private long unmarkedNanos;
+    private Entry.@Nullable Fence ended;
+    private long endedNanos;
 
     Takeover(Storage storage, Log log, Head head, Leadership leadership) {
         this.storage = storage;
         this.log = log;
         this.head = head;
         this.leadership = leadership;
+        this.liveness = head.liveness();
         this.platform = storage.platform();
         this.turn = platform.newLock();
         this.inheriting = platform.newLock();
         this.abstainUntilNanos = platform.nanoTime();
+    }
+
+    /** Has a takeover end the whole tenure of a sequencer whose process {@code hasFailed}, and not only its term. Only speed depends on it. */
+    public void endTenuresOf(Predicate<Entry.Fence> hasFailed) {
+        this.hasFailed = hasFailed;
     }
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
@@ -83,7 +92,7 @@ public final class Takeover {
 
     /** Whether a takeover has waited this long for its first write. Reads nothing. */
     public boolean hasBeenStuckFor(Duration period) {
-        Long sinceNanos = markingSinceNanos;
+        Long sinceNanos = writingSinceNanos;
         return sinceNanos != null && platform.nanoTime() - sinceNanos >= period.toNanos();
     }
 
@@ -106,29 +115,36 @@ public final class Takeover {
         }
     }
 
-    /** Begins a new term if this one has long been without a marker, before a write has to. One thread at a time. */
-    public void renewIfUnmarked() {
+    /** Begins a new term if this one has long been ended, before a write has to, or if the store has been switched. One thread at a time. */
+    public void renewIfDue() {
         TableState state = head.peek();
         Entry.Fence own = state.sequencer();
         if (own == null
                 || !leadership.leads(state)
                 || leadership.isResigning()
-                || own.address().isEmpty()
-                || !head.marker().isGone(own)) {
+                || own.address().isEmpty()) {
             return;
         }
-        if (!own.equals(unmarked)) {
-            unmarked = own;
-            unmarkedNanos = platform.nanoTime();
-        } else if (platform.nanoTime() - unmarkedNanos >= Fences.WRITTEN_WITHIN.toNanos()) {
-            inTurn(() -> succeed(own, own.address(), head.look(), Runnable::run));
+        if (!liveness.isGone(own)) {
+            if (liveness.isOutdated(own)) {
+                renew(own);
+            }
+        } else if (!own.equals(ended)) {
+            ended = own;
+            endedNanos = platform.nanoTime();
+        } else if (platform.nanoTime() - endedNanos >= Fences.WRITTEN_WITHIN.toNanos()) {
+            renew(own);
         }
     }
 
-    /** Records how far the log has reached, if this process leads and the log has moved. */
+    private void renew(Entry.Fence own) {
+        inTurn(() -> succeed(own, own.address(), head.look(), Runnable::run));
+    }
+
+    /** Records how far the log has reached, if this process leads and the log has moved. The first copy of a term states its fence. */
     public void recordMilestone() {
         TableState state = head.peek();
-        if (leadership.leads(state)) {
+        if (leadership.leads(state) && !(state.hasTenure() && state.endsWithFence())) {
             head.check().recordMilestone(state);
         }
     }
@@ -164,7 +180,7 @@ public final class Takeover {
         inTurn(this::endTerm);
     }
 
-    /** The marker stays, since it shows a reader that the last slot is in the log. */
+    /** It stores no record of the end, so a reader still sees that the last slot is in the log. */
     private void endTerm() {
         TableState state = head.peek();
         Sequencer sequencer = leadership.sequencer();
@@ -226,50 +242,77 @@ public final class Takeover {
             head.probe();
             return;
         }
-        // The new marker comes first, so that a store which takes no write costs the old term nothing.
-        AtomicLong term = new AtomicLong();
-        head.check().together(() -> term.set(newTerm()), () -> new VacuumWitnesses(storage.store()).ensureOne(seen));
-        TableState end = end(seen, term.get());
-        AtomicBoolean isCondemned = new AtomicBoolean();
-        Entry.Fence fence = null;
-        while (end != null) {
+        Runnable witness = () -> new VacuumWitnesses(storage.store()).ensureOne(seen);
+        AtomicReference<@Nullable Term> marked = new AtomicReference<>();
+        if (liveness.goesOnInTenure(seen)) {
+            head.check().together(() -> writeFirst(() -> end(seen, address, 0)), liveness::lookAtOwnTenure, witness);
+        } else {
+            // The new marker comes first, so that a store which takes no write costs the old term nothing.
+            head.check()
+                    .together(
+                            () -> writeFirst(() -> marked.set(liveness.newMarkedTerm(platform::randomLong))), witness);
+            end(seen, address, Objects.requireNonNull(marked.get()).id());
+        }
+        TableState end = wholeEnd(endOfTerm(seen));
+        Entry.Fence fence = end == null
+                ? null
+                : fence(end, Objects.requireNonNullElseGet(marked.get(), liveness::newTenuredTerm), address);
+        if (fence == null) {
+            Optional.ofNullable(marked.get()).ifPresent(liveness::withdraw);
+            yieldToSeal();
+            return;
+        }
+        TableState fenced = head.passFence(Objects.requireNonNull(end));
+        if (fenced.slot() == 0) {
+            log.copyWatch().look();
+        }
+        lead(new Sequencer(storage, log, head, leadership, fence, fenced), fenced, lastStep);
+    }
+
+    private void writeFirst(Runnable write) {
+        writingSinceNanos = platform.nanoTime();
+        try {
+            write.run();
+        } finally {
+            writingSinceNanos = null;
+        }
+    }
+
+    /** Reads on from the end of a term until the catalog shows no slot behind it. Null if it is not to be followed. */
+    private @Nullable TableState wholeEnd(@Nullable TableState first) {
+        for (TableState end = first; end != null; end = laterEnd(end)) {
             TableState found = end;
             AtomicBoolean isHeld = new AtomicBoolean();
             AtomicBoolean goesOn = new AtomicBoolean();
-            // Whoever finds a loss or condemns the log after these looks deletes the new marker.
             head.check()
                     .together(
                             () -> goesOn.set(head.check().corroborate(found)),
                             log.copyWatch()::look,
-                            () -> isCondemned.set(log.binding().isCondemned()),
                             () -> isHeld.set(log.holds(LogCheck.lastOf(found))));
             if (!goesOn.get()) {
-                fence = isHeld.get() ? fence(found, term.get(), address, isCondemned.get()) : null;
-                break;
+                return isHeld.get() ? found : null;
             }
-            // A slot that only its copy showed may have been acknowledged.
-            end = laterEnd(found);
         }
-        TableState fenced = fence == null ? null : head.passFence(Objects.requireNonNull(end));
-        if (fence != null && fenced != null) {
-            if (fenced.slot() == 0) {
-                log.copyWatch().look();
-            }
-            lead(new Sequencer(storage, log, head, leadership, fence, fenced, isCondemned.get()), fenced, lastStep);
-        } else {
-            log.markers().delete(term.get());
-            yieldToSeal();
-        }
+        return null;
     }
 
-    /** Only writes must wait for the term's first milestone. */
+    /**
+     * Only writes must wait for the last step. Whoever found a loss before the fence could not end this term, and has only left a
+     * notice. In format 4 it has ended the marker, but there the fence needs a milestone.
+     */
     private void lead(Sequencer sequencer, TableState fenced, Executor lastStep) {
         leadership.begin(sequencer);
         announce();
         try {
             lastStep.execute(() -> {
                 try {
-                    IoClass.LOG.run(() -> head.check().addMilestone(fenced));
+                    IoClass.LOG.run(() -> {
+                        if (fenced.hasTenure()) {
+                            head.check().tryToHeedLosses();
+                        } else {
+                            head.check().addMilestone(fenced);
+                        }
+                    });
                 } finally {
                     sequencer.open();
                 }
@@ -280,19 +323,35 @@ public final class Takeover {
         }
     }
 
-    /** Ends the term of {@code seen}, and returns its last state. Null if it is not to be followed. */
-    private @Nullable TableState end(TableState seen, long ownTerm) {
+    /** Ends the term of {@code seen}. One of a tenure that has resigned writes no more, and needs no record. */
+    private void end(TableState seen, String address, long ownMarker) {
         Entry.Fence predecessor = seen.sequencer();
-        Slot.Stamp last = seen.stamp();
+        Term last = seen.lastTerm();
         if (predecessor != null && predecessor.isStray()) {
             // The term that it ended still has its marker.
-            log.markers().endAllBut(ownTerm);
+            liveness.endMarkedTermsBut(ownMarker);
         } else if (predecessor != null) {
-            head.marker().revoke(predecessor);
+            if (isOfFailedProcess(predecessor, address)) {
+                liveness.endWithTenure(predecessor.asTerm());
+            } else {
+                liveness.end(predecessor.asTerm());
+            }
+            liveness.noteGone(predecessor);
             leadership.end(predecessor.term());
-        } else if (last != null) {
-            log.markers().end(last.term());
+        } else if (last != null && last.tenure() == null) {
+            liveness.end(last);
         }
+    }
+
+    /** An earlier process at this one's address is gone for sure. */
+    private boolean isOfFailedProcess(Entry.Fence term, String address) {
+        return !term.address().isEmpty()
+                && !liveness.isOwn(term.asTerm())
+                && (term.address().equals(address) || hasFailed.test(term));
+    }
+
+    /** The last state of the term of {@code seen}, which has ended. Null if it is not to be followed. */
+    private @Nullable TableState endOfTerm(TableState seen) {
         TableState end = head.look();
         // Earlier formats shared their slots' names, and stop at the first that they cannot read.
         for (int round = 0; round < MAX_ROUNDS && isOfEarlierFormat(end); round++) {
@@ -321,28 +380,9 @@ public final class Takeover {
     }
 
     /** Returns null if a rival came first. */
-    private Entry.@Nullable Fence fence(TableState end, long term, String address, boolean isCondemned) {
-        boolean givesWord = storage.store().isRemote() && !address.isEmpty() && !isCondemned;
-        Entry.Fence fence = new Entry.Fence(term, address, givesWord, end.slot() < 0 ? 0 : end.termOrdinal() + 1);
+    private Entry.@Nullable Fence fence(TableState end, Term term, String address) {
+        boolean givesWord = storage.store().isRemote() && !address.isEmpty();
+        Entry.Fence fence = Entry.Fence.of(term, address, givesWord, end.slot() < 0 ? 0 : end.termOrdinal() + 1);
         return head.fences().write(end, fence) ? fence : null;
-    }
-
-    /** Draws another term if the store leaves the marker of the first in doubt. */
-    private long newTerm() {
-        long startNanos = platform.nanoTime();
-        for (int attempt = 1; ; attempt++) {
-            long term = platform.randomLong();
-            markingSinceNanos = startNanos;
-            try {
-                log.markers().create(term);
-                return term;
-            } catch (StoreException e) {
-                if (attempt == MARKER_ATTEMPTS) {
-                    throw e;
-                }
-            } finally {
-                markingSinceNanos = null;
-            }
-        }
     }
 }

@@ -6,37 +6,41 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
-import dev.ledgerline.core.proof.Marker;
 import dev.ledgerline.core.proof.TermProof;
 import dev.ledgerline.core.proof.TermProof.Claim;
 import dev.ledgerline.core.proof.TermProof.Purpose;
 import dev.ledgerline.core.proof.TermProof.Question;
+import dev.ledgerline.core.runtime.Platform;
+import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Tells whether a sequencer may answer. Its writes succeed even once it has been deposed, and nothing shows when one lands
- * but its reply. So the marker is read after it. The checks for damage run beside both. Thread-safe.
+ * but its reply. So its term is proven after it. The checks for damage run beside both. Thread-safe.
  */
 final class WriteCheck {
+    /** Longer than nearly any write. Only the detection of damage depends on it. */
+    private static final Duration LONG_WRITE = Duration.ofMillis(500);
+
     private final boolean isRemote;
     private final Log log;
     private final Head head;
     private final LogCheck check;
-    private final Marker marker;
+    private final Liveness liveness;
     private final Entry.Fence term;
     private final SlotId fence;
     private final TermProof proof;
-    private final Purpose afterWrite;
+    private final Platform platform;
 
-    WriteCheck(Storage storage, Log log, Head head, Entry.Fence term, SlotId fence, boolean isCondemned) {
-        this.afterWrite = isCondemned ? Purpose.AFTER_CONDEMNED_WRITE : Purpose.AFTER_WRITE;
+    WriteCheck(Storage storage, Log log, Head head, Entry.Fence term, SlotId fence) {
+        this.platform = storage.platform();
         this.isRemote = storage.store().isRemote();
         this.log = log;
         this.head = head;
         this.check = head.check();
-        this.marker = head.marker();
+        this.liveness = head.liveness();
         this.term = term;
         this.fence = fence;
         this.proof = head.proof();
@@ -44,11 +48,11 @@ final class WriteCheck {
 
     /**
      * Comes before a draft. In a directory it costs no round trip to keep a slot from landing behind a hole. A sequencer
-     * without its marker leaves its successor the time to take over.
+     * whose term has ended leaves its successor the time to take over.
      */
     boolean mayFollow(SlotId confirmed) {
         check.requireRunning();
-        if (marker.isGone(term)) {
+        if (liveness.isGone(term)) {
             TableState known = head.peek();
             if (known.termOrdinal() == term.ordinal()) {
                 awaitVerdict(known);
@@ -75,18 +79,24 @@ final class WriteCheck {
 
     private boolean leadsAfter(SlotId confirmed, Runnable write) {
         Claim claim = new Claim(term, confirmed);
-        AtomicBoolean isMarked = new AtomicBoolean();
+        long startNanos = platform.nanoTime();
         check.together(
                 () -> {
                     write.run();
-                    isMarked.set(refuted(afterWrite, claim).isEmpty());
+                    stopIfDamaged(refuted(afterWrite(confirmed, startNanos), claim), confirmed);
                 },
                 () -> stopIfDamaged(refuted(Purpose.BESIDE_WRITE, claim), confirmed));
         check.requireRunning();
         if (log.binding().hasEnded()) {
             throw new TableEndedException(log.binding().name());
         }
-        return isMarked.get() && !marker.isGone(term);
+        return !liveness.isGone(term);
+    }
+
+    /** A directory is checked for damage after each write. */
+    private Purpose afterWrite(SlotId confirmed, long startNanos) {
+        boolean isDoubtful = confirmed.equals(fence) || platform.nanoTime() - startNanos > LONG_WRITE.toNanos();
+        return isRemote && term.tenure() != null && isDoubtful ? Purpose.AFTER_DOUBTFUL_WRITE : Purpose.AFTER_WRITE;
     }
 
     /** A shared read that fails does not say why, and may have been about a later slot. */
@@ -94,7 +104,7 @@ final class WriteCheck {
         return isRemote && proof.begin(purpose, claim).await() ? Set.of() : proof.refuted(purpose, claim);
     }
 
-    /** The binding and the marker remember the other answers themselves. */
+    /** The binding and the {@link Liveness} remember the other answers themselves. */
     private void stopIfDamaged(Set<Question> refuted, SlotId confirmed) {
         if (refuted.contains(Question.HAS_SLOT)) {
             check.requireBase(confirmed);

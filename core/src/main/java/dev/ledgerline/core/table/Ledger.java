@@ -24,6 +24,7 @@ import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.core.upkeep.pack.Census;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
@@ -78,6 +79,7 @@ public final class Ledger implements AutoCloseable {
         StoreProbe probe = new StoreProbe(resources.platform(), members.id());
         this.catalog = new Catalog(root, resources);
         this.clock = TableLog.newClock(root, resources);
+        Tenures tenures = new Tenures(root, resources);
         this.tables = new OpenTables(
                 resources,
                 catalog,
@@ -86,10 +88,7 @@ public final class Ledger implements AutoCloseable {
                         binding,
                         resources,
                         clock,
-                        planner,
-                        peers,
-                        members,
-                        probe,
+tenures, planner, peers, members, probe,
                         () -> maxTailBytes(binding.name())));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);

@@ -53,7 +53,7 @@ final class Migration {
     private boolean run() {
         List<String> unexamined = migrate(catalog.unmigrated());
         if (!catalog.isMarked()) {
-            catalog.settleSlotCopies();
+            catalog.settleFormat();
             catalog.mark(unexamined);
         }
         if (catalog.lacksMilestones()) {

@@ -115,7 +115,7 @@ final class NameChanges {
 
     /** Returns the id of the table that {@code key} has created, now or before. */
     String create(NameKey key, String id, TableDefinition definition) {
-        Features features = Features.NONE.copyingSlots(catalog.settleSlotCopies());
+        catalog.settleFormat();
         new OccupiedFolders(root).noteRoot(definition.root());
         return attempt(key.name(), holder -> {
             String earlier = key.outcome(holder.state);
@@ -130,7 +130,7 @@ final class NameChanges {
             }
             OpenTable prepared = tables.prepare(Binding.unpublished(key.name(), placement));
             try {
-                prepared.router().send(new Request.Create(key.hash(), id, definition, features));
+                prepared.router().send(new Request.Create(key.hash(), id, definition, Features.NONE));
             } catch (LedgerlineException e) {
                 requireDamage(e);
                 // A rival has had the name's folder and was dropped, and somebody has removed it.
@@ -306,10 +306,11 @@ final class NameChanges {
 
     /** The same for a caller that has {@linkplain #settle settled} the holder's reservation, if it has one. */
     CatalogRecord publishSettled(Holder holder, CatalogRecord next, @Nullable Long version, long highestVersion) {
+        boolean isSealed = false;
         if (holder.table != null && holder.state != null && holder.state.identity() != null) {
             try {
                 holder.table.router().send(new Request.Seal(next, holder.liveId(), version, highestVersion));
-
+                isSealed = true;
             } catch (LedgerlineException e) {
                 CatalogRecord winner = successorAfter(e, next);
                 if (winner != null) {
@@ -322,7 +323,9 @@ final class NameChanges {
             }
         }
         try {
-
+            if (holder.table != null && !isSealed) {
+                holder.table.log().head().liveness().endAll();
+            }
             return holder.table == null
                     ? catalog.publish(holder.record, next)
                     : holder.table.log().binding().end(next);

@@ -30,6 +30,7 @@ import dev.ledgerline.core.sequence.SequencerProof;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.core.upkeep.indexing.IndexProgress;
 import dev.ledgerline.core.upkeep.pack.Packer;
 import dev.ledgerline.core.upkeep.prefetch.IndexReporter;
@@ -75,12 +76,13 @@ final class OpenTable {
             Binding binding,
             Resources resources,
             RetentionClock clock,
+            Tenures tenures,
             Planner planner,
             Peers peers,
             Members members,
             StoreProbe probe,
             LongSupplier maxTailBytes) {
-        this.table = TableLog.open(root, binding, resources, clock);
+        this.table = TableLog.open(root, binding, resources, clock, tenures);
         if (peers.self().isEmpty()) {
             table.head().serveNoClients();
         }

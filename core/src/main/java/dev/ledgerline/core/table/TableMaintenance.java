@@ -265,7 +265,7 @@ final class TableMaintenance {
     void watch() {
         takeOver(() -> {
             router.watch();
-            table.takeover().renewIfUnmarked();
+            table.takeover().renewIfDue();
         });
     }
 

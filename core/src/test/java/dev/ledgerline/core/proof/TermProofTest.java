@@ -1,5 +1,7 @@
 package dev.ledgerline.core.proof;
 
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.tenure.Tenures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which reads of the store count as a proof. */
 class TermProofTest {
-    private static final Entry.Fence TERM = new Entry.Fence(1, "sequencer", true, 0);
+    private static final Entry.Fence TERM = new Entry.Fence(1, "sequencer", true, 0, 4);
     private static final SlotId NO_SLOT = new SlotId(-1, null);
 
     private final ManualClock clock = new ManualClock(1);
@@ -37,9 +39,9 @@ class TermProofTest {
     private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
     private final Storage storage = Storage.in(Placement.inPlace("t").logFolder(store), resources.resources());
     private final Log log = new Log(storage, Binding.unpublished("t", Placement.inPlace("t")));
-    private final Marker marker = new Marker(log);
+    private final Liveness liveness = new Liveness(log, new Tenures(store, resources.resources()), () -> TableState.BLANK);
     private final TermProof proof = new TermProof(
-            storage, log, marker, new LogCheck(storage, log, new History(storage, log, new Roots(storage, log))));
+            storage, log, liveness, new LogCheck(storage, log, new History(storage, log, new Roots(storage, log)), liveness));
 
     @AfterEach
     void close() {
@@ -66,12 +68,12 @@ class TermProofTest {
 
         assertThat(proof.begin(Purpose.READ, ofAbsentSlot).await()).isFalse();
         assertThat(proof.refuted(Purpose.READ, ofAbsentSlot)).containsExactly(Question.HAS_SLOT);
-        assertThat(marker.isInForce(TERM)).isTrue();
+        assertThat(liveness.isInForce(TERM)).isTrue();
     }
 
     @Test
     void theMarkerOfAnotherTermIsNone() {
-        Entry.Fence next = new Entry.Fence(2, "successor", true, 1);
+        Entry.Fence next = new Entry.Fence(2, "successor", true, 1, 4);
         log.markers().create(next.term());
         store.at(0, Kind.READ.of("terms/"), () -> {
             clock.advance(Duration.ofSeconds(1));
@@ -87,7 +89,7 @@ class TermProofTest {
         store.failAt(Kind.READ.of("terms/"));
 
         assertThat(begin(TERM).await()).isFalse();
-        assertThat(marker.isInForce(TERM)).isTrue();
+        assertThat(liveness.isInForce(TERM)).isTrue();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.tenure.Tenures;
+import dev.ledgerline.core.proof.Liveness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.catalog.Binding;
@@ -47,7 +49,8 @@ class OvertakenListingsTest {
             Storage storage = Storage.in(place.logFolder(store), resources.resources());
             Log log = new Log(storage, Binding.unpublished("t", place));
             Log cleaner = new Log(storage, Binding.unpublished("t", place));
-            LogCheck check = new LogCheck(storage, log, new History(storage, log, new Roots(storage, log)));
+            Liveness liveness = new Liveness(log, new Tenures(store, resources.resources()), () -> TableState.BLANK);
+LogCheck check = new LogCheck(storage, log, new History(storage, log, new Roots(storage, log)), liveness);
             cleaner.raiseFloor(10);
             cleaner.raiseFloor(20);
             objects.at(0, Kind.ANSWER.of("floor/"), () -> cleaner.raiseFloor(30));

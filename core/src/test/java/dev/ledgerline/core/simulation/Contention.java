@@ -1,5 +1,6 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.tenure.Tenures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
@@ -48,7 +49,7 @@ final class Contention {
         }
         for (int left = world.random.nextInt(4); left > 0; left--) {
             switch (world.random.nextInt(6)) {
-                case 0 -> soon(machine, this::loseMarkers);
+                case 0 -> soon(machine, this::endTerm);
                 case 1 -> soon(listersMachine, this::list);
                 case 2 -> outsider(ledger -> world.referee.read(world.referee.newRead(null), ledger));
                 case 3 -> outsider(this::commit);
@@ -69,6 +70,19 @@ final class Contention {
     private void readNewest(Client client) {
         Promise.Read read = world.referee.newRead(null);
         client.askLedger(ledger -> world.referee.read(read, ledger));
+    }
+
+    /** As if the heir of another table had taken the sequencer for dead. */
+    private void endTerm() {
+        Long tenure = world.truth.tenure();
+        if (tenure == null) {
+            loseMarkers();
+        } else {
+            outsider(ledger -> {
+                new Tenures(ledger.store(), ledger.resources()).get(tenure).end();
+                world.truth.count("tenure ended for another table");
+            });
+        }
     }
 
     private void loseMarkers() {

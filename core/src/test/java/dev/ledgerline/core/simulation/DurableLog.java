@@ -1,5 +1,8 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.tenure.Tenures;
+import dev.ledgerline.core.tenure.Tenure;
+import dev.ledgerline.core.store.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.catalog.Catalog;
@@ -25,12 +28,13 @@ final class DurableLog {
     private CatalogRecord seal;
     private long nextRecord;
     private boolean isLost;
-    private String markerName;
+    private boolean givesWord;
     private boolean isFree;
     private long ordinal;
     private boolean isOfFormat3;
-    private String termsMarker;
+    private Long tenure;
     private long term;
+    private String termsFolder;
     private long nextSlot;
     private String nextSlotName;
 
@@ -51,9 +55,14 @@ final class DurableLog {
         isOfFormat3 = slot.stamp() != null;
         if (slot.entries().get(0) instanceof Entry.Fence fence) {
             ordinal = fence.ordinal();
-            termsMarker = folder + "terms/" + HexFormat.of().toHexDigits(fence.term());
+            if (slot.number() > 0 && tenure == null && fence.tenure() != null) {
+                world.truth.count("table switched");
+            }
+            assertThat(slot.number() > 0 && tenure != null && fence.tenure() == null).as("a log goes back to format 4").isFalse();
+            tenure = fence.tenure();
             term = fence.term();
-            markerName = fence.marked() ? termsMarker : null;
+            givesWord = fence.marked();
+            termsFolder = folder;
         }
         if (slot.term() != term) {
             world.truth.count("void slot");
@@ -122,7 +131,7 @@ final class DurableLog {
         return true;
     }
 
-    /** A slot is in the log if it is durable while its term has no end record, or if the next fence lies behind it. */
+    /** A slot is in the log if it is durable while no record ends its term, or if the next fence lies behind it. */
     private Slot nextInLog() {
         Slot slot = durable(nextSlotName);
         if (!isOfFormat3) {
@@ -130,11 +139,11 @@ final class DurableLog {
         }
         Slot fence = durable(folder + SlotName.ofFence(ordinal + 1).objectName());
         if (fence == null) {
-            return isUnended(termsMarker) ? slot : null;
+            return isUnended() ? slot : null;
         }
         assertThat(fence.number()).as("the slot of a fence").isGreaterThanOrEqualTo(nextSlot);
         if (fence.number() > nextSlot) {
-            world.truth.count("slot kept without a marker");
+            world.truth.count("slot kept after its term");
             return slot;
         }
         if (slot != null || durable(folder + new SlotName(ordinal, term, nextSlot + 1).objectName()) != null) {
@@ -180,12 +189,24 @@ final class DurableLog {
 
     /** Whether reads may still take the word of the last slot's term. */
     boolean isMarked() {
-        return markerName != null && isUnended(markerName);
+        return givesWord && isUnended();
     }
 
-    /** A folder that is removed takes both objects with it. */
-    private boolean isUnended(String marker) {
-        return (!isLost || world.store.objects().size(marker) >= 0)
-                && world.store.objects().size(marker.replace("/terms/", "/ended/")) < 0;
+    /** That of the last term, or null in format 4. */
+    Long tenure() {
+        return tenure;
+    }
+
+    /** A folder that is removed takes the marker and the end record of format 4 with it. */
+    private boolean isUnended() {
+        Store objects = world.store.objects();
+        if (tenure != null) {
+            return objects.list(Tenures.FOLDER + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE).stream()
+                    .map(record -> Envelope.TENURE.read(objects, record, Tenure.Ending.class))
+                    .noneMatch(ending -> ending.endsAll() || ending.revoked().contains(term));
+        }
+        String id = HexFormat.of().toHexDigits(term);
+        return (!isLost || objects.size(termsFolder + "terms/" + id) >= 0)
+                && objects.size(termsFolder + "ended/" + id) < 0;
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.catalog.FormatMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
@@ -28,12 +29,13 @@ final class Simulation {
     /** One seed in so many begins with tables of format 2. */
     private static final int MIGRATING_EVERY = 8;
 
-    /** One in so many others has a store of release 0.4.0, without copies of slots. */
+    /** One in so many others has a store of release 0.4.0. Half of those are switched to format 5 amid the faults. */
     private static final int OLD_STORE_EVERY = 4;
 
     private final World world;
     private final OldTables oldTables;
     private final boolean isOldStore;
+    private final boolean isSwitched;
     private boolean loaded = true;
 
     /** How a simulation went. {@code failure} is null if every promise held. */
@@ -42,6 +44,7 @@ final class Simulation {
     private Simulation(World world, long seed) {
         this.world = world;
         this.isOldStore = seed % OLD_STORE_EVERY == 1;
+        this.isSwitched = seed % (2 * OLD_STORE_EVERY) == 1;
         this.oldTables = seed % MIGRATING_EVERY == 0 ? new OldTables(world) : null;
     }
 
@@ -85,6 +88,13 @@ final class Simulation {
         if (world.scenario.slotMillis() > 0) {
             Contention contention = new Contention(world, id);
             startClients("crowd", 1, 1500, contention::burst);
+        }
+        if (isSwitched) {
+            Machine operator = new Machine(world, "switcher");
+            operator.start(() -> {
+                world.sleepUpTo(20_000);
+                new FormatMark(world.store.objects()).create();
+            });
         }
         world.faults.rage(Duration.ofSeconds(world.chance(5) ? 90 : 25));
         loaded = false;

@@ -43,7 +43,7 @@ class SimulationTest {
                             "run came back",
                             "root came back",
                             "delete landed twice")
-                    .containsKeys("copy came back", "copy left out")
+                    .containsKeys("copy came back", "copy left out", "tenure ended for another table", "table switched")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
                     .containsKeys("proof given", "proof refused")
@@ -54,7 +54,7 @@ class SimulationTest {
                             "removed folder",
                             "drop without a seal",
                             "migrated table");
-            assertThat(List.of("overlapping slot", "slot left out", "slot kept without a marker", "vacant term"))
+            assertThat(List.of("overlapping slot", "slot left out", "slot kept after its term", "vacant term"))
                     .allSatisfy(event -> assertThat(counts.get(event)).as(event).isGreaterThan(10));
             assertThat(Generations.Kind.values())
                     .allSatisfy(kind -> assertThat(counts).containsKey("late " + kind + " after a drop"));

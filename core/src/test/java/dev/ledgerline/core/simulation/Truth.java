@@ -75,6 +75,11 @@ final class Truth {
         return Objects.requireNonNullElse(log.folder(), "nowhere/");
     }
 
+    /** That of the last term, or null in format 4. */
+    Long tenure() {
+        return log.tenure();
+    }
+
     Write newWrite() {
         Write write = new Write("w" + writes.size(), world.trueMillis(), revealedVersion);
         writes.put(write.name, write);

@@ -38,7 +38,7 @@ class EntryChecksumsTest {
         add("summed", ",\"crc32c\":7,\"keys\":{\"id\":[1]}");
 
         assertThat(fixture.state().features().writers()).containsExactly("checksums");
-        assertThat(fixture.state().features().readers()).containsExactly("slot-copies", "keys");
+        assertThat(fixture.state().features().readers()).containsExactly("keys");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.tenure.Tenures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -141,7 +142,7 @@ class FailoverTest {
     void anHeirWhoseFirstWriteStallsTellsTheOthersNotToWait() {
         Stream.of(heir, third).forEach(this::missOld);
         List<String> stuck = new ArrayList<>();
-        heir.pauseAt(step -> step.isWrite() && step.name().contains(Placement.MARKERS), () -> {
+        heir.pauseAt(step -> step.isWrite() && step.name().contains(Tenures.FOLDER), () -> {
             cluster.clock.advance(Duration.ofMillis(500));
             stuck.addAll(heir.ledger.stuckTables());
         });

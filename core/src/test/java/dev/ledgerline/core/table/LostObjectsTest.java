@@ -211,7 +211,7 @@ class LostObjectsTest {
             Node behind = followerBehind(cluster, false);
             TableState at = behind.table().log().head().peek();
             loseNext(cluster, behind, 1);
-            Entry fence = new Entry.Fence(7, "b", false, at.termOrdinal() + 1);
+            Entry fence = new Entry.Fence(7, "b", false, at.termOrdinal() + 1, 4);
             behind.table()
                     .log()
                     .log()

@@ -71,7 +71,7 @@ class OlderVersionsTest {
 
             table.storage().store().delete(List.of(cluster.slotName(freed.number())));
             long version = freed.versionBefore();
-            List<Entry> fence = List.of(new Entry.Fence(7, "paused", false, 0));
+            List<Entry> fence = List.of(new Entry.Fence(7, "paused", false, 0, 4));
             assertThat(table.log()
                             .contend(
                                     0,

@@ -75,11 +75,11 @@ class SlotCopiesTest {
 
     @Test
     void norDoesOneThatOnlyCommandsHaveWritten() {
-        objects.delete(List.of("_catalog/_slot-copies"));
+        objects.delete(List.of("_catalog/_format-5"));
 
         Table later = cluster.start().ledger.create("later", TableFixture.DEFINITION);
 
-        assertThat(later.log().current().features().copiesSlots()).isFalse();
+        assertThat(later.log().current().hasTenure()).isFalse();
     }
 
     @ParameterizedTest(name = "remote: {0}, a milestone states it: {1}, it is first written to: {2}")

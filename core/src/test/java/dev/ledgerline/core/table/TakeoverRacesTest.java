@@ -219,7 +219,7 @@ class TakeoverRacesTest {
 
     @Test
     void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
-        Entry.Fence rival = new Entry.Fence(7, "sequencer", true, start.termOrdinal() + 1);
+        Entry.Fence rival = new Entry.Fence(7, "sequencer", true, start.termOrdinal() + 1, 4);
         Log log = follower.table().log().log();
         log.markers().create(rival.term());
         log.markers().delete(start.sequencer().term());

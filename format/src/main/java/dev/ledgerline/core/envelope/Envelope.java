@@ -41,6 +41,7 @@ public enum Envelope {
     USE('U'),
     WITNESS('W'),
     MARKER('K'),
+    TENURE('E'),
     CATALOG('N'),
     BACKUP('b'),
     COPY_INDEX('x'),
@@ -52,7 +53,11 @@ public enum Envelope {
     /** Not stored: a request or reply between coordinators. */
     MESSAGE('M');
 
+    /** What a body is sealed in unless it is {@link Versioned}, so that release 0.4.0 can share a store and a cluster. */
     public static final byte FORMAT_VERSION = 4;
+
+    /** The newest that this release reads. */
+    public static final byte NEWEST_FORMAT = 5;
 
     /** From this format on, bodies are today's records, less the fields that came later. */
     private static final byte FIRST_TAGGED_FORMAT = 3;
@@ -105,7 +110,8 @@ public enum Envelope {
             throw unstorable(e);
         }
         requireReadable(sealed.length);
-        ByteBuffer frame = ByteBuffer.wrap(sealed).putInt(MAGIC).put(tag).put(FORMAT_VERSION);
+        int format = value instanceof Versioned body ? body.format() : FORMAT_VERSION;
+        ByteBuffer frame = ByteBuffer.wrap(sealed).putInt(MAGIC).put(tag).put((byte) format);
         return frame.putInt(sealed.length - Integer.BYTES, checksum(sealed)).array();
     }
 
@@ -166,7 +172,7 @@ public enum Envelope {
 
     /** The numbers under the first tags of an object of which only the start is at hand. Null if it begins otherwise. */
     public long @Nullable [] leadingNumbers(byte[] start, String... tags) {
-        return kindOf(start) == this && start[5] >= FIRST_TAGGED_FORMAT && start[5] <= FORMAT_VERSION
+        return kindOf(start) == this && start[5] >= FIRST_TAGGED_FORMAT && start[5] <= NEWEST_FORMAT
                 ? Cbor.leadingNumbers(start, HEADER_BYTES, tags)
                 : null;
     }
@@ -209,9 +215,9 @@ public enum Envelope {
     }
 
     private <T> T decode(String objectName, byte version, Class<T> type, OldFormats.Body body) {
-        if (version < 1 || version > FORMAT_VERSION) {
+        if (version < 1 || version > NEWEST_FORMAT) {
             throw needsUpgrade(objectName + " has format version " + version
-                    + ", but this release reads only up to version " + FORMAT_VERSION);
+                    + ", but this release reads only up to version " + NEWEST_FORMAT);
         }
         if (this == MESSAGE && version < FORMAT_VERSION) {
             throw new CorruptException(objectName, "it comes from an earlier release");

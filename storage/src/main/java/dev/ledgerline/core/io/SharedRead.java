@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -81,6 +82,7 @@ public final class SharedRead<S> {
         private final Semaphore settled = new Semaphore(0);
         private final AtomicInteger unanswered = new AtomicInteger();
         private volatile boolean hasFailed;
+        private BooleanSupplier condition = () -> true;
 
         Wait(Platform platform, Haste haste) {
             this.platform = platform;
@@ -94,6 +96,11 @@ public final class SharedRead<S> {
             asked.add(asker);
             asker.readIfDue();
             return this;
+        }
+
+        /** For a read that serves many subjects by what it leaves in memory. {@code holds} is asked last. */
+        public void onlyIf(BooleanSupplier holds) {
+            condition = holds;
         }
 
         /** Whether each question got a yes. False if the store does not tell. */
@@ -111,7 +118,7 @@ public final class SharedRead<S> {
                 }
             }
             cancel();
-            return unanswered.get() == 0 && !hasFailed;
+            return unanswered.get() == 0 && !hasFailed && condition.getAsBoolean();
         }
 
         public void cancel() {

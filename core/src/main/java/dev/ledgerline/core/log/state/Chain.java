@@ -25,14 +25,15 @@ public record Chain(@Tag("l") List<Link> links, @Tag("s") Slot.@Nullable Stamp l
 
     private static final int KEPT_LINKS = 64;
 
-    public static final Chain UNBEGUN = new Chain(List.of(new Link(-1, NO_DIGEST, 0, 0)), null);
+    public static final Chain UNBEGUN = new Chain(List.of(new Link(-1, NO_DIGEST, 0, 0, null)), null);
 
-    /** The digest, and the ordinal and id of the term, from a slot on. */
+    /** The digest, and the ordinal, id and tenure of the term, from a slot on. */
     public record Link(
             @Tag("s") long firstSlot,
             @Tag("d") long digest,
             @Tag("o") long ordinal,
-            @Tag("m") long term) {}
+            @Tag("m") long term,
+            @Tag("t") @Nullable Long tenure) {}
 
     /** Spares {@code terms} the search for the fences that this knows of. */
     public void inform(Terms terms) {
@@ -64,7 +65,11 @@ public record Chain(@Tag("l") List<Link> links, @Tag("s") Slot.@Nullable Stamp l
     /** The version and its time tie the first term of format 3 to the log before it, which has no digest. */
     Chain withTerm(Entry.Fence term, long firstSlot, long version, long timeMillis) {
         Link next = new Link(
-                firstSlot, hash(digest(), firstSlot, term.term(), version, timeMillis), term.ordinal(), term.term());
+                firstSlot,
+                hash(digest(), firstSlot, term.term(), version, timeMillis),
+                term.ordinal(),
+                term.term(),
+                term.tenure());
         return new Chain(
                 Stream.concat(links.stream().skip(links.size() < KEPT_LINKS ? 0 : 1), Stream.of(next))
                         .toList(),

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.envelope.Tag;
+import dev.ledgerline.core.envelope.Versioned;
 import dev.ledgerline.core.log.Cleanup;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
@@ -13,6 +14,7 @@ import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.VersionRange;
 import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,8 @@ public record TableState(
         @Tag("l") Layout layout,
         @Tag("m") List<Entry.MergeOpened> merges,
         @Tag("e") Map<String, Entry.Epoch> epochs,
-        @Tag("u") Upkeep upkeep) {
+        @Tag("u") Upkeep upkeep)
+        implements Versioned {
     private static final int KEPT_RECOVERIES = 256;
 
     public static final TableState BLANK = new TableState(
@@ -108,6 +111,22 @@ public record TableState(
     /** The ordinal of the last slot's term. */
     public long termOrdinal() {
         return chain.newest().ordinal();
+    }
+
+    /** The last slot's term, even if it has resigned. Null if that slot is of format 1 or 2. */
+    public @Nullable Term lastTerm() {
+        Slot.Stamp last = stamp();
+        return last == null ? null : new Term(last.term(), chain.newest().tenure());
+    }
+
+    /** Whether the last slot's term has one. Release 0.4.0 then refuses the log, so it may hold all that format 5 has. */
+    public boolean hasTenure() {
+        return chain.newest().tenure() != null;
+    }
+
+    @Override
+    public int format() {
+        return Entry.Fence.formatOf(chain.newest().tenure());
     }
 
     /** Whether the last slot is a fence of format 3 or later. */

@@ -88,7 +88,7 @@ public final class Cleaner {
         sampleHorizon(state);
         Entry.Fence term = Objects.requireNonNull(state.sequencer());
         Witnesses.keepOnly(table.storage(), term);
-        table.log().markers().endAllBut(term.term());
+        table.head().liveness().tend(term);
         if (state.version() > witnessedVersion) {
             table.versions().witnesses().add(state);
             witnessedVersion = state.version();

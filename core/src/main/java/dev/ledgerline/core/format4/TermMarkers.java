@@ -1,13 +1,15 @@
-package dev.ledgerline.core.catalog;
+package dev.ledgerline.core.format4;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 
@@ -16,8 +18,9 @@ import java.util.regex.Pattern;
  * from then on. That is never deleted, since a second copy of the marker's write may bring the marker back. Thread-safe.
  */
 public record TermMarkers(Store logFolder) {
+    public static final String MARKERS = "terms/";
     private static final String ENDS = "ended/";
-    private static final Pattern MARKER = Pattern.compile(Placement.MARKERS + "[0-9a-f]{16}");
+    private static final Pattern MARKER = Pattern.compile(MARKERS + "[0-9a-f]{16}");
     private static final int LISTED = 1000;
 
     public void create(long term) {
@@ -56,10 +59,29 @@ public record TermMarkers(Store logFolder) {
         endIf(term -> true);
     }
 
+    /**
+     * Comes before the catalog's record that follows this log's. Commits of release 0.4.0 rest on a marker alone, and its
+     * takeover that makes one too late for this finds the object.
+     *
+     * @param prefix of the name's records
+     * @param number of the one that names this log
+     */
+    public void condemn(Store root, String prefix, long number, BooleanSupplier hasSuccessor) {
+        Envelope.WITNESS.create(root, prefix + "condemned-" + Ordinals.ascending(number), "");
+        try {
+            endAll();
+        } catch (StoreException e) {
+            // Once another has done all this, the log's folder may be removed.
+            if (!hasSuccessor.getAsBoolean()) {
+                throw e;
+            }
+        }
+    }
+
     private void endIf(LongPredicate isDoomed) {
-        logFolder.list(Placement.MARKERS, "", LISTED).stream()
+        logFolder.list(MARKERS, "", LISTED).stream()
                 .filter(MARKER.asMatchPredicate())
-                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.substring(Placement.MARKERS.length())))
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.substring(MARKERS.length())))
                 .filter(isDoomed)
                 .forEach(this::endListed);
     }
@@ -92,7 +114,7 @@ public record TermMarkers(Store logFolder) {
     }
 
     private static String markerOf(long term) {
-        return Placement.MARKERS + HexFormat.of().toHexDigits(term);
+        return MARKERS + HexFormat.of().toHexDigits(term);
     }
 
     private static String endOf(long term) {

@@ -1,0 +1,107 @@
+package dev.ledgerline.core.tenure;
+
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.FormatMark;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.Store;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The tenures of a store, as one process knows them. Thread-safe. */
+public final class Tenures {
+    public static final String FOLDER = Catalog.FOLDER + "_tenures/";
+
+    /** A record that revokes them all still leaves in {@linkplain Store#ONE_WRITE_BYTES one write}. */
+    static final int MOST_TERMS = 1024;
+
+    /** Forgetting one costs a listing. */
+    private static final int MOST_OTHERS = 64;
+
+    private final Store root;
+    private final Resources resources;
+    private final Platform platform;
+
+    // Guarded by this.
+    private final Map<Long, Tenure> own = new HashMap<>();
+    private final Map<Long, Tenure> others = new LinkedHashMap<>(16, 0.75f, true);
+    private @Nullable Tenure current;
+    private int termsOfCurrent;
+
+    private volatile boolean areInUse;
+    private volatile @Nullable Long askedNanos;
+
+    public Tenures(Store root, Resources resources) {
+        this.root = root;
+        this.resources = resources;
+        this.platform = resources.platform();
+    }
+
+    /** Whether the store has its {@link FormatMark}. A no may be so old. */
+    public boolean areInUse(Duration age) {
+        Long asked = askedNanos;
+        long nowNanos = platform.nanoTime();
+        if (!areInUse && (asked == null || nowNanos - asked >= age.toNanos())) {
+            if (new FormatMark(root).exists()) {
+                areInUse = true;
+            }
+            askedNanos = nowNanos;
+        }
+        return areInUse;
+    }
+
+    /** Reads nothing. */
+    public synchronized Tenure get(long id) {
+        Tenure known = own.get(id);
+        if (known == null) {
+            known = others.computeIfAbsent(id, other -> open(id, false));
+            if (others.size() > MOST_OTHERS) {
+                others.remove(others.keySet().iterator().next());
+            }
+        }
+        return known;
+    }
+
+    public synchronized boolean isOwn(long id) {
+        return own.containsKey(id);
+    }
+
+    /** A term of this process, in a new tenure if the last is full or known to have ended. Asks the store nothing. */
+    public synchronized Term newTerm() {
+        if (current == null || !current.isOpen() || termsOfCurrent == MOST_TERMS) {
+            own.values().removeIf(tenure -> !tenure.isOpen());
+            current = open(platform.randomLong(), true);
+            own.put(current.id(), current);
+            termsOfCurrent = 0;
+        }
+        termsOfCurrent++;
+        return new Term(platform.randomLong(), current.id());
+    }
+
+    /** Finds out whether this process needs a new tenure. */
+    public void lookAtOwn() {
+        Tenure tenure = current();
+        if (tenure != null) {
+            tenure.look();
+        }
+    }
+
+    private synchronized @Nullable Tenure current() {
+        return current;
+    }
+
+    /** For background work: see {@link Tenure#mend}. Does nothing for another process's. */
+    public void mend(long id) {
+        if (isOwn(id)) {
+            get(id).mend();
+        }
+    }
+
+    private Tenure open(long id, boolean isNew) {
+        return new Tenure(id, isNew, root.under(FOLDER + HexFormat.of().toHexDigits(id)), platform, resources.io());
+    }
+}
