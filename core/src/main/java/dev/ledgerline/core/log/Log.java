@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log;
 
+import java.util.function.Supplier;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.format4.TermMarkers;
@@ -101,6 +102,11 @@ public final class Log {
 
     public Binding binding() {
         return binding;
+    }
+
+    /** Runs a read elsewhere in the store, whose failure counts towards {@link #hasBeenSilentFor}. */
+    public <T> T watch(Supplier<T> read) {
+        return silence.watch(read);
     }
 
     /** One small request. */

@@ -222,10 +222,10 @@ public final class Liveness {
 
     private Tenure looked(Term term) {
         Tenure tenure = tenureOf(term);
-        if (!tenure.hasEnded(term.id())) {
+        return tenure.hasEnded(term.id()) ? tenure : log.watch(() -> {
             tenure.look();
-        }
-        return tenure;
+            return tenure;
+        });
     }
 
     private Tenure tenureOf(Term term) {

@@ -313,7 +313,7 @@ class RecoverTest {
         new Recover(node.copier(), REPLACE).run(node.store.under(Site.BACKUPS), NAME, node.recoveries()::begin, id -> {
             node.store.at(
                     0,
-                    Kind.CREATE.of(id + "/terms/"),
+                    Kind.CREATE.of(id + "/log/"),
                     () -> published.set(quick.recoveries().publish(id).version()));
             return node.recoveries().publish(id);
         });

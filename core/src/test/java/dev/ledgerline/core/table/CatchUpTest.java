@@ -36,7 +36,7 @@ class CatchUpTest {
         assertThat(away.version()).isEqualTo(206);
 
         assertThat(steps).filteredOn(Kind.READ.of("log/")).hasSizeLessThan(isRemote ? 20 : 100);
-        assertThat(cluster.objects("terms/")).as("the sequencer's marker").hasSize(1);
+        assertThat(cluster.isLastTermUnended()).isTrue();
         away.assertCurrent();
         assertThat(away.files(At.version(50))).hasSize(50);
     }
@@ -104,7 +104,7 @@ class CatchUpTest {
 
         follower.assertCurrent();
 
-        assertThat(cluster.objects("terms/")).as("the sequencer's marker").hasSize(1);
+        assertThat(cluster.isLastTermUnended()).isTrue();
         assertThat(follower.feedPatience).isEqualTo(Duration.ofMillis(600));
     }
 

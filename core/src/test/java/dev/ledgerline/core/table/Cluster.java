@@ -1,5 +1,10 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.catalog.Binding;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.tenure.Term;
+import dev.ledgerline.core.tenure.Tenures;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -49,6 +54,11 @@ final class Cluster implements AutoCloseable {
     static final TableDefinition DEFINITION =
             TableFixture.FILES_OPTIONAL.withCheckpointInterval(3).withRetention(RETENTION);
 
+    /** The write that ends a term, and the read that shows it to last, in either format. */
+    static final Predicate<StoreStep> END_OF_TERM = Kind.CREATE.of("/ended/").or(Kind.CREATE.of(Tenures.FOLDER));
+
+    static final Predicate<StoreStep> LOOK_AT_TERM = Kind.READ.of("/terms/").or(Kind.READ.of(Tenures.FOLDER)).or(Kind.LIST.of(Tenures.FOLDER));
+
     final Model model;
     final ManualClock clock;
     final FaultyStore store;
@@ -69,7 +79,7 @@ final class Cluster implements AutoCloseable {
         this(definition, false);
     }
 
-    /** @param isOldStore whether release 0.4.0 has served it, so that slots have no copies, and milestones follow them */
+    /** @param isOldStore whether release 0.4.0 has served it, so that it is written in format 4 */
     Cluster(TableDefinition definition, boolean isOldStore) {
         this(new Model(), new ManualClock(1), new MemoryStore());
         if (isOldStore) {
@@ -155,6 +165,27 @@ final class Cluster implements AutoCloseable {
 
     List<String> objects(String folder) {
         return store.objects().list(logFolder() + folder, "", Integer.MAX_VALUE);
+    }
+
+    /** Whether a new process would find that nobody has set out to end the term of the log's last slot. */
+    boolean isLastTermUnended() {
+        TableLog log = freshLog();
+        return log.head().liveness().isUnended(lastTermOf(log));
+    }
+
+    /** Ends that term, as a takeover does that gets no further. */
+    void endLastTerm() {
+        TableLog log = freshLog();
+        log.head().liveness().end(lastTermOf(log));
+    }
+
+    private TableLog freshLog() {
+        Binding binding = Binding.unpublished(TableFixture.NAME, TableFixture.placement(store.objects()));
+        return TableLog.open(store.objects(), binding, nodes.get(0).resources.resources());
+    }
+
+    private static Term lastTermOf(TableLog log) {
+        return log.history().newest(List.of(), Set.of()).lastTerm();
     }
 
     /** Of slots, the last first. */

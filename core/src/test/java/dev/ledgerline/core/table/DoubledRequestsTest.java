@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,16 +17,22 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A write or a delete is answered, and lands a second time after its object has gone or come back. */
+@ParameterizedClass(name = "in format 4: {0}")
+@ValueSource(booleans = {false, true})
 class DoubledRequestsTest {
     private static final Duration WINDOW = Duration.ofMinutes(40);
 
     @AutoClose
-    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster cluster;
+
+    DoubledRequestsTest(boolean isOldStore) {
+        this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
+    }
 
     @Test
-    void aMarkerThatComesBackConfirmsNoSlotThatTheFenceLeavesOut() {
+    void aWriteOfATakeoverThatLandsAgainConfirmsNoSlotThatTheFenceLeavesOut() {
         Cluster.Node deposed = cluster.startRemote("");
-        deposed.store.doubleWrites(Kind.CREATE.of("terms/"));
+        deposed.store.doubleWrites(Kind.CREATE.of("terms/").or(Cluster.END_OF_TERM));
         deposed.append(1);
         Cluster.Node successor = cluster.startRemote("");
         successor.pauseAt(Kind.CREATE.of("/fence"), () -> {

@@ -1,5 +1,10 @@
 package dev.ledgerline.core.table;
 
+import java.util.stream.Stream;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import dev.ledgerline.core.tenure.Tenures;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,10 +28,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Followers that ask the sequencer for the end of the log. */
+@ParameterizedClass(name = "in format 4: {0}")
+@ValueSource(booleans = {false, true})
 class FeedRacesTest {
-    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
-    private final Cluster.Node sequencer = cluster.startRemote("sequencer");
-    private final Cluster.Node follower = cluster.startRemote("follower");
+    private final boolean isOldStore;
+    private final Cluster cluster;
+    private final Cluster.Node sequencer;
+    private final Cluster.Node follower;
+
+    FeedRacesTest(boolean isOldStore) {
+this.isOldStore = isOldStore;
+this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
+this.sequencer = cluster.startRemote("sequencer");
+this.follower = cluster.startRemote("follower");
+}
 
     @BeforeEach
     void follow() {
@@ -42,7 +57,7 @@ class FeedRacesTest {
     }
 
     @Test
-    void aReadThatIsOfferedNoProofCostsItsFiveChecksAndTheSequencerNothing() {
+    void aReadThatIsOfferedNoProofCostsItsChecksAndTheSequencerNothing() {
         follower.isOfferedProofs = false;
         sequencer.append(4);
         List<StoreStep> ofFollower = follower.store.recordSteps();
@@ -132,47 +147,47 @@ class FeedRacesTest {
     }
 
     @Test
-    void aCommandReadsAStoreInWhichItMayNotDeleteButACoordinatorDoesNot() {
+    void aCommandReadsAStoreInWhichItMayNotEndATermButACoordinatorDoesNot() {
         Cluster.Node command = cluster.start();
-        command.store.onEveryStep(FeedRacesTest::denyDeletes);
+        command.store.onEveryStep(this::denyEnding);
         assertThat(command.version()).isEqualTo(1);
 
         sequencer.append(1);
         follower.feedLink = delivery -> new byte[0];
         cluster.loseMilestones();
-        follower.store.onEveryStep(FeedRacesTest::denyDeletes);
+        follower.store.onEveryStep(this::denyEnding);
         assertRefused(ErrorCode.BUSY, follower::version);
     }
 
     @Test
-    void aCommandWhoseDeleteMerelyFailsServesNoUnconfirmedSlot() {
+    void aCommandThatMerelyFailsToEndATermServesNoSlotThatIsTakenBack() {
         Cluster.Node command = cluster.start();
         command.store.failAlways(Kind.DELETE.of(""));
         assertRefused(ErrorCode.BUSY, command::version);
     }
 
     @Test
-    void aProbeThatAMilestoneConfirmsLeavesTheMarker() {
+    void aProbeThatAMilestoneConfirmsLeavesTheTermAlone() {
         sequencer.append(1);
         sequencer.ledger.tidy();
 
         cluster.start().assertCurrent();
 
-        assertThat(cluster.objects("terms/")).hasSize(1);
+        assertThat(cluster.isLastTermUnended()).isTrue();
     }
 
     @Test
-    void aProbeThatALaterSlotConfirmsLeavesTheMarker() {
+    void aProbeThatALaterSlotConfirmsLeavesTheTermAlone() {
         Cluster.Node prober = cluster.start();
-        prober.pauseAt(Kind.READ.of("terms/"), () -> sequencer.append(1));
+        prober.pauseAt(Cluster.LOOK_AT_TERM, () -> sequencer.append(1));
         assertThat(prober.table().log().current().version()).isEqualTo(1);
-        assertThat(cluster.objects("terms/")).hasSize(1);
+        assertThat(cluster.isLastTermUnended()).isTrue();
     }
 
     @Test
-    void aSequencerWhoseMarkerAReaderDeletedBeginsANewTerm() {
+    void aSequencerWhoseTermAReaderEndedBeginsANewOne() {
         cluster.start().version();
-        assertThat(cluster.objects("terms/")).isEmpty();
+        assertThat(cluster.isLastTermUnended()).isFalse();
         for (int round = 0; round < 2; round++) {
             sequencer.ledger.tidy();
             cluster.clock.advance(Duration.ofSeconds(1));
@@ -184,9 +199,9 @@ class FeedRacesTest {
     }
 
     @Test
-    void aMarkerThatMayStillLandLateIsNeverUsed() {
+    void aTakeoversFirstWriteMayLandLate() {
         Cluster.Node successor = cluster.startRemote("sequencer");
-        successor.store.delayWrite("terms/");
+        successor.store.delayWrite(isOldStore ? "terms/" : Tenures.FOLDER);
         successor.append(1);
         follower.assertCurrent();
         cluster.start().append(1);
@@ -195,7 +210,7 @@ class FeedRacesTest {
     }
 
     @Test
-    void aSequencerThatResignsTakesItsMarkerAlong() {
+    void aSequencerThatResignsGivesNoOldVersion() {
         sequencer.ledger.resign();
         cluster.start().append(1);
         follower.assertCurrent();
@@ -276,15 +291,16 @@ class FeedRacesTest {
     }
 
     @Test
-    void aSlotThatACommandWithoutTheRightToDeleteServedIsNeverTakenBack() {
+    void aSlotThatACommandWithoutTheRightToEndATermServedIsNeverTakenBack() {
         Cluster.Node command = cluster.start();
-        command.store.onEveryStep(FeedRacesTest::denyDeletes);
+        command.store.onEveryStep(this::denyEnding);
 
         assertNeverTakenBack(command::version);
     }
 
     @Test
     void cleanupDeletesTheMarkerOfATakeoverThatCrashed() {
+        assumeTrue(isOldStore);
         List<String> inForce = cluster.objects("terms/");
         follower.table().log().log().markers().create(7);
 
@@ -301,21 +317,17 @@ class FeedRacesTest {
         assertOnlyChecks(ofSequencer);
     }
 
-    private static void assertOnlyChecks(List<StoreStep> steps) {
+    private void assertOnlyChecks(List<StoreStep> steps) {
         assertThat(steps).noneMatch(Kind.LIST.of(""));
-        assertThat(steps)
-                .filteredOn(Kind.READ.of(""))
-                .map(StoreStep::name)
-                .satisfiesExactlyInAnyOrder(
-                        marker -> assertThat(marker).contains("terms/"),
-                        end -> assertThat(end).contains("ended/"),
-                        fence -> assertThat(fence).endsWith("/fence"),
-                        record -> assertThat(record).startsWith("_catalog/"),
-                        slot -> assertThat(slot).contains("log/").doesNotEndWith("/fence"));
+        List<String> ofTerm = isOldStore ? List.of(".*/terms/.*", ".*/ended/.*") : List.of(Tenures.FOLDER + ".*");
+        List<String> wanted = Stream.concat(ofTerm.stream(), Stream.of(".*/fence", "_catalog/t/\\d+", ".*/log/.*\\d")).toList();
+        List<StoreStep> reads = steps.stream().filter(Kind.READ.of("")).toList();
+        assertThat(reads).hasSameSizeAs(wanted);
+        assertThat(wanted).allMatch(name -> reads.stream().anyMatch(read -> read.name().matches(name)));
     }
 
-    private static void denyDeletes(StoreStep step) {
-        if (step.kind() == Kind.DELETE) {
+    private void denyEnding(StoreStep step) {
+        if (step.kind() == (isOldStore ? Kind.DELETE : Kind.CREATE)) {
             throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
         }
     }

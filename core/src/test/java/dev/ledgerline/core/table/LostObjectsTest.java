@@ -113,7 +113,7 @@ class LostObjectsTest {
     void norIfItsLookBehindTheSlotFails(boolean remote) {
         assertNothingIsAcknowledgedInAHole(remote, 1, (cluster, deposed) -> {
             cluster.start().append(3);
-            deposed.store.failAt(remote ? Kind.READ.of("terms/") : Kind.LIST.of("log/"));
+            deposed.store.failAt(remote ? Cluster.LOOK_AT_TERM : Kind.LIST.of("log/"));
         });
     }
 

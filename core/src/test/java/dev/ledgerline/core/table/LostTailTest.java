@@ -87,7 +87,7 @@ class LostTailTest {
         loseLastSlot();
         assertThatThrownBy(() -> a.table().log().head().audit()).isInstanceOf(CorruptException.class);
 
-        assertThat(cluster.objects("terms/")).isEmpty();
+        assertThat(cluster.isLastTermUnended()).isFalse();
         assertRefuses(b);
     }
 

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,9 +32,16 @@ import org.junit.jupiter.api.Timeout;
 
 /** Slots that are in flight together, and land in any order or not at all. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass(name = "in format 4: {0}")
+@ValueSource(booleans = {false, true})
 class PipelineRacesTest {
-    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
-    private final Cluster.Node sequencer = cluster.start("sequencer");
+    private final Cluster cluster;
+    private final Cluster.Node sequencer;
+
+    PipelineRacesTest(boolean isOldStore) {
+this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
+this.sequencer = cluster.start("sequencer");
+}
 
     @BeforeEach
     void lead() {
@@ -272,9 +281,9 @@ class PipelineRacesTest {
     }
 
     @Test
-    void aSuccessorCatchesUpWithASequencerThatGoesOnUntilItsMarkerIsDeleted() {
+    void aSuccessorCatchesUpWithASequencerThatGoesOnUntilItsTermIsEnded() {
         Cluster.Node successor = cluster.startRemote("successor");
-        successor.pauseAt(Kind.CREATE.of("ended/"), () -> {
+        successor.pauseAt(Cluster.END_OF_TERM, () -> {
             for (int i = 0; i < Log.MAX_IN_FLIGHT + 3; i++) {
                 sequencer.commit(Edit.add("won-" + i, 1));
             }

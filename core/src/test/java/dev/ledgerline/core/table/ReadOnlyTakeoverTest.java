@@ -72,7 +72,7 @@ class ReadOnlyTakeoverTest {
             Cluster.Node sequencer = cluster.startRemote("sequencer");
             sequencer.append(1);
             cluster.loseMilestones();
-            sequencer.table().log().log().markers().endAll();
+            cluster.endLastTerm();
             Cluster.Node command = cluster.start();
             command.store.onEveryStep(step -> {
                 if (step.kind() == Kind.CREATE || step.kind() == Kind.DELETE) {

@@ -32,14 +32,14 @@ class SequencerProofTest {
     }
 
     @Test
-    void theSequencerMakesTheFiveChecksOfEachRead() {
+    void theSequencerMakesTheFourChecksOfEachRead() {
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
 
         assertThat(List.of(follower.version(), follower.version())).containsOnly(2L);
 
         assertThat(ofFollower).isEmpty();
-        assertThat(ofSequencer).filteredOn(Kind.READ.of("")).hasSize(10);
+        assertThat(ofSequencer).filteredOn(Kind.READ.of("")).hasSize(8);
     }
 
     @Test
@@ -92,11 +92,11 @@ class SequencerProofTest {
 
         assertThat(List.of(follower.version(), follower.version())).containsOnly(2L);
         assertThat(steps).noneMatch(Kind.LIST.of(""));
-        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(10);
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(8);
 
         cluster.clock.advance(Duration.ofSeconds(1));
         assertThat(follower.version()).isEqualTo(2);
-        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(10);
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(8);
     }
 
     @Test

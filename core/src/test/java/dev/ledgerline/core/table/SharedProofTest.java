@@ -51,7 +51,7 @@ class SharedProofTest {
 
     @Test
     void aProofThatBeganBeforeAReadAndEndedDuringItDoesNotServeIt() {
-        Pause lastCheck = sequencer.store.pauseAt(Kind.READ.of("_catalog"));
+        Pause lastCheck = sequencer.store.pauseAt(Kind.READ.of("_catalog/t/"));
         CompletableFuture<Long> earlier = CompletableFuture.supplyAsync(sequencer::version);
         lastCheck.awaitReached();
         cluster.start().append(2);

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import java.util.ArrayList;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -51,11 +52,11 @@ class SlotCopiesTest {
                 .toList();
         assertThat(written).containsExactly(lastSlot(), cluster.copies().get(0));
         assertThat(objects.read(written.get(1))).isEqualTo(objects.read(written.get(0)));
-        assertThat(steps.stream().dropWhile(COPY.negate())).anyMatch(Kind.READ.of("/ended/"));
+        assertThat(steps.stream().dropWhile(COPY.negate())).anyMatch(Cluster.LOOK_AT_TERM);
     }
 
     @Test
-    void anOldStoreGetsNeitherCopiesNorTheirFeature() {
+    void anOldStoreGetsNeitherCopiesNorAFeature() {
         try (Cluster old = new Cluster(TableFixture.DEFINITION, true)) {
             Node node = old.startRemote("a");
             node.append(2);
@@ -239,12 +240,15 @@ class SlotCopiesTest {
         Node first = cluster.startRemote("a");
         first.append(3);
         first.store.crash();
-        objects.delete(cluster.objects("terms/"));
+        cluster.endLastTerm();
         Node reader = cluster.startRemote("b");
-        reader.pauseAt(Kind.CREATE.of("/ended/"), this::loseLastSlot);
+        List<String> lost = new ArrayList<>();
+        // The wait for a successor's fence.
+        cluster.clock.onNextSleepOf(Duration.ofMillis(25), () -> lost.add(loseLastSlot()));
 
         reader.assertCurrent();
 
+        assertThat(lost).hasSize(1);
         cluster.assertDurable();
     }
 

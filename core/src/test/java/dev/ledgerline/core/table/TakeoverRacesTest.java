@@ -1,5 +1,9 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.tenure.Term;
+import dev.ledgerline.core.tenure.Tenures;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,14 +39,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A takeover among a predecessor's slots, its readers and a rival's fence. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass(name = "in format 4: {0}")
+@ValueSource(booleans = {false, true})
 class TakeoverRacesTest {
 
-    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
-    private final Cluster.Node sequencer = cluster.startRemote("sequencer");
-    private final Cluster.Node successor = cluster.startRemote("successor");
-    private final Cluster.Node follower = cluster.startRemote("follower");
+    private final boolean isOldStore;
+    private final Cluster cluster;
+    private final Cluster.Node sequencer;
+    private final Cluster.Node successor;
+    private final Cluster.Node follower;
     private TableState start;
     private long first;
+
+    TakeoverRacesTest(boolean isOldStore) {
+this.isOldStore = isOldStore;
+this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
+this.sequencer = cluster.startRemote("sequencer");
+this.successor = cluster.startRemote("successor");
+this.follower = cluster.startRemote("follower");
+}
 
     @BeforeEach
     void lead() {
@@ -59,16 +74,14 @@ class TakeoverRacesTest {
     }
 
     @Test
-    void aSuccessorDeletesTheMarkerBeforeItsFence() {
-        successor.pauseAt(Kind.CREATE.of("log/"), () -> assertThat(sequencer
-                        .table()
-                        .log()
-                        .log()
-                        .markers()
-                        .hasMarker(start.sequencer().term()))
-                .isFalse());
+    void aSuccessorEndsTheTermBeforeItReadsTheLog() {
+        List<Boolean> unended = new ArrayList<>();
+        successor.pauseAt(Cluster.END_OF_TERM, () -> successor.pauseAt(Kind.LIST.of("log/"), () -> unended.add(cluster.isLastTermUnended())));
+        successor.pauseAt(Kind.CREATE.of("log/"), () -> unended.add(cluster.isLastTermUnended()));
+
         succeed();
 
+        assertThat(unended).containsExactly(false, false);
         follower.assertCurrent();
         sequencer.assertCurrent();
     }
@@ -76,7 +89,7 @@ class TakeoverRacesTest {
     @ParameterizedTest(name = "{0} won, {1} void")
     @CsvSource({"0, 1", "0, 7", "3, 0", "3, 2", "6, 7"})
     void versionsAreFoundByNumberAndByTimeBesideSlotsThatCameTooLate(int won, int voids) {
-        successor.pauseAt(Kind.CREATE.of("ended/"), () -> {
+        successor.pauseAt(Cluster.END_OF_TERM, () -> {
             for (int i = 0; i < won; i++) {
                 commitLater(sequencer);
             }
@@ -162,7 +175,7 @@ class TakeoverRacesTest {
     }
 
     @Test
-    void aSlotThatTheSuccessorHasReadIsAcknowledgedWithoutTheMarker() {
+    void aSlotThatTheSuccessorHasReadIsAcknowledgedAfterItsTermHasEnded() {
         sequencer.pauseAt(Kind.CREATED.of("log/"), () -> TableFixture.takeOver(successor.table()));
 
         submitUpkeep(sequencer.table().log().leadership().sequencer());
@@ -181,10 +194,14 @@ class TakeoverRacesTest {
     }
 
     @Test
-    void aMarkerThatIsCopiedBackDoesNotReviveItsTerm() {
+    void aTermIsNotRevivedByUndoingItsEnd() {
         Sequencer term = sequencer.table().log().leadership().sequencer();
         succeed();
-        follower.table().log().log().markers().create(term.term());
+        if (isOldStore) {
+            follower.table().log().log().markers().create(term.term());
+        } else {
+            cluster.store.objects().delete(cluster.store.objects().list(Tenures.FOLDER, "", 100));
+        }
 
         assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(NotSequencerException.class);
     }
@@ -219,10 +236,14 @@ class TakeoverRacesTest {
 
     @Test
     void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
-        Entry.Fence rival = new Entry.Fence(7, "sequencer", true, start.termOrdinal() + 1, 4);
+        Entry.Fence rival = Entry.Fence.of(new Term(7, start.sequencer().tenure()), "sequencer", true, start.termOrdinal() + 1);
         Log log = follower.table().log().log();
-        log.markers().create(rival.term());
-        log.markers().delete(start.sequencer().term());
+        if (isOldStore) {
+            log.markers().create(rival.term());
+            log.markers().delete(start.sequencer().term());
+        } else {
+            cluster.endLastTerm();
+        }
         log.contend(
                 rival.ordinal(),
                 new Slot(
@@ -311,14 +332,15 @@ class TakeoverRacesTest {
     }
 
     @Test
-    void aRivalWhoseFenceCameFirstKeepsItsTermAndItsMarker() {
-        successor.pauseAt(Kind.DELETE.of("terms/"), () -> TableFixture.takeOver(follower.table()));
+    void aRivalWhoseFenceCameFirstKeepsItsTerm() {
+        successor.pauseAt(Kind.DELETE.of("terms/").or(Kind.CREATED.of(Tenures.FOLDER)), () -> TableFixture.takeOver(follower.table()));
 
         succeed();
 
         assertThat(successor.table().describe(At.newest()).sequencer()).isEqualTo("follower");
         assertThat(follower.ledger.status().get(0).takeovers()).isOne();
-        assertThat(cluster.objects("terms/")).hasSize(1);
+        assertThat(cluster.isLastTermUnended()).isTrue();
+        assertThat(cluster.objects("terms/")).hasSize(isOldStore ? 1 : 0);
     }
 
     /** Release 0.1 reads format 1 alone, and would take over without deleting the marker. */
@@ -357,7 +379,7 @@ class TakeoverRacesTest {
         assertThat(sendUnread(node, edit, CommitOptions.NONE)).isEqualTo(cluster.model.apply(edit));
     }
 
-    /** With no read before it, by which a sequencer would learn that its marker is gone. */
+    /** With no read before it, by which a sequencer would learn that its term has ended. */
     private static long sendUnread(Cluster.Node node, Edit edit, CommitOptions options) {
         byte[] lines = edit.jsonLines(true);
         return node.table().commitLines(lines, lines.length, options).version();

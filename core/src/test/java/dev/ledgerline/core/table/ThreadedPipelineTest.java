@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.tenure.Tenures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -129,7 +130,7 @@ class ThreadedPipelineTest {
     }
 
     private static void delay(StoreStep step) {
-        if (step.name().contains("/log/") || step.name().contains("/terms/")) {
+        if (step.name().contains("/log/") || step.name().contains(Tenures.FOLDER)) {
             pauseUpTo(step.isWrite() && ThreadLocalRandom.current().nextInt(20) == 0 ? 30_000 : 1_000);
         }
     }
