@@ -1,5 +1,7 @@
 package dev.ledgerline.core.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.disk.LocalDisk;
@@ -58,6 +60,7 @@ final class Bench implements AutoCloseable {
         final FaultyStore store = Bench.this.store.newProcess();
         final Resources resources;
         final Ledger ledger;
+        final Set<String> suspects = new HashSet<>();
         private final LocalDisk disk = LocalDisk.temporary(1 << 30);
         private final String address;
         private final Scheduler.Group tasks;
@@ -127,6 +130,11 @@ final class Bench implements AutoCloseable {
         @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
             return nodes.get(peer).ledger.slotsAfter(table, question);
+        }
+
+        @Override
+        public double suspicion(String peer) {
+            return suspects.contains(peer) ? 1 : 0;
         }
 
         @Override

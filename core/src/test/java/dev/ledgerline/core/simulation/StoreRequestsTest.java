@@ -47,12 +47,12 @@ class StoreRequestsTest {
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
     @CsvSource({
-        "sequencer,true,0,5,1",
-        "follower,true,0,5,1",
-        "follower,true,5,5,1",
-        "sequencer,false,0,5,5",
-        "follower,false,0,6,6",
-        "follower,false,5,6,6"
+        "sequencer,true,0,4,1",
+        "follower,true,0,4,1",
+        "follower,true,5,4,1",
+        "sequencer,false,0,4,4",
+        "follower,false,0,5,5",
+        "follower,false,5,5,5"
     })
     void aRead(String address, boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt(address, remote, pauseSeconds, StoreRequestsTest::read))
