@@ -11,7 +11,7 @@
 #define RESIGN 0
 #endif
 #ifndef READERS
-#define READERS 0   /* of table 0: one probes the store, and one takes the sequencer's word */
+#define READERS 0   /* of table 0: one probes the store, and one takes the sequencer's word. Table 1 is then idle */
 #endif
 #ifndef DROP
 #define DROP 0      /* a rival takes table 0 over and drops it, and somebody removes its folder */
@@ -220,10 +220,13 @@ proctype reader() {
 init {
     atomic {
         run sequencer(0);
-        run sequencer(1);
+        if
+        :: !READERS -> run sequencer(1)
+        :: else
+        fi;
         run heir(HEIRS, 0, 0);
         if
-        :: run heir(HEIRS, 1, ENDS_ALL)
+        :: !READERS -> run heir(HEIRS, 1, ENDS_ALL)
         :: run heir(STRANGER, 1, ENDS_ALL)
         fi;
         if

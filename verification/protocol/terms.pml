@@ -19,6 +19,9 @@
 #ifndef READER
 #define READER 0
 #endif
+#ifndef GLANCE
+#define GLANCE 0    /* an heir may also take the short way */
+#endif
 #ifndef LOSS
 #define LOSS 0
 #endif
@@ -43,6 +46,7 @@
 #define PUT_BACK 14
 #define LIST_AGAIN 15
 #define HEED_PRUNING 16
+#define GLANCE_AT_REACH 17
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -258,6 +262,21 @@ inline readWhole(term, isHeir) {
     skip
 }
 
+/* An heir's one round of listings, here with the catalog's first. It goes no further unless they plainly agree. */
+inline glance(term) {
+    listReach(term);
+    last = fence[term];
+    do
+    :: d_step { slot[AT(term, last + 1)] -> last++ }
+    :: !slot[AT(term, last + 1)] -> break
+    od;
+    skip;
+    d_step {
+        (stated <= last && !(copies >> (last + 1))) || !DOES(GLANCE_AT_REACH);
+        stated = 0; statedTerm = 0; copies = 0
+    }
+}
+
 /* Follows the term with this ordinal. */
 proctype heir(byte ordinal; byte own) {
     READING;
@@ -265,6 +284,7 @@ proctype heir(byte ordinal; byte own) {
     d_step { holder[ordinal] != NOBODY -> before = holder[ordinal] }
     if
     :: DOES(END_BEFORE_READING) -> endTerm(before); readWhole(before, true)
+    :: DOES(END_BEFORE_READING) && GLANCE -> endTerm(before); glance(before)
     :: else -> readWhole(before, true); endTerm(before)
     fi;
     d_step {

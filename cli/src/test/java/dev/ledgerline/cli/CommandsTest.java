@@ -1,5 +1,6 @@
 package dev.ledgerline.cli;
 
+import dev.ledgerline.core.envelope.Envelope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -344,6 +345,16 @@ class CommandsTest {
                         Catalog.placementOf(store, table).logFolder(store).location() + "/"
                                 + SlotName.ofFence(0).objectName()))
                 .contains("SLOT");
+    }
+
+    @Test
+    void upgradeSwitchesAStoreOnceNoEarlierCoordinatorIsListed(@TempDir Path old) throws IOException {
+        Store store = Stores.open(old.toString());
+        Envelope.WITNESS.create(store, Catalog.FOLDER + "_coordinators/0000000000000004", "old:7420");
+
+        assertThat(product.run("upgrade", "--store", old).err()).contains("old:7420", "--force");
+        assertThat(product.output("upgrade", "--store", old, "--force")).startsWith("Switched");
+        assertThat(product.output("upgrade", "--store", old)).contains("already");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.proof;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
@@ -149,6 +150,29 @@ public final class LogCheck {
             requireNext(end);
         }
         return isPassed || reachesFurther.get();
+    }
+
+    /**
+     * Asks what {@link #corroborate} does, in one round trip, before the end of the term with this ordinal has been read. The
+     * result tells whether an end plainly has all that anybody knows of.
+     */
+    public Predicate<TableState> survey(long ordinal) {
+        List<Seen> seen = new ArrayList<>();
+        List<SlotId> missed = new ArrayList<>();
+        AtomicReference<Reach> listed = new AtomicReference<>();
+        together(
+                () -> seen.addAll(seenByOthers.get()),
+                () -> missed.addAll(log.notices().list()),
+                () -> listed.set(log.milestones().reach()),
+                () -> log.terms().requireFence(ordinal));
+        Reach reach = Objects.requireNonNull(listed.get());
+        List<SlotId> known = Stream.of(
+                        seen.stream().map(Seen::slot),
+                        reach.confirmed().stream().map(Milestones.Milestone::slotId),
+                        reach.lastCopies().stream().map(copy -> copy.sent().slotId()))
+                .flatMap(slots -> slots)
+                .toList();
+        return end -> missed.isEmpty() && known.stream().allMatch(slot -> slot.number() < 0 || end.hasPassed(slot));
     }
 
     /** A copy without its slot may have landed first, or be all that is left of an acknowledged commit. Both are put back. */

@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
 /** Begins and ends this process's terms as a table's sequencer, by writing to the log. Thread-safe. */
 public final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
-    private static final int MAX_ROUNDS = 6;
     private static final int WORTH_PRUNING = 32;
 
     private final Storage storage;
@@ -36,6 +35,7 @@ public final class Takeover {
     private final Head head;
     private final Leadership leadership;
     private final Liveness liveness;
+    private final EndOfTerm endOfTerm;
     private final Platform platform;
     private final Lock turn;
     private final Lock inheriting;
@@ -53,6 +53,7 @@ public final class Takeover {
         this.head = head;
         this.leadership = leadership;
         this.liveness = head.liveness();
+        this.endOfTerm = new EndOfTerm(storage, log, head);
         this.platform = storage.platform();
         this.turn = platform.newLock();
         this.inheriting = platform.newLock();
@@ -218,14 +219,9 @@ public final class Takeover {
 
     /** A seal counts only once it is sure to be in the log. */
     private void yieldToSealIn(TableState found) {
-        if (isSealed(found)) {
+        if (endOfTerm.isSealed(found)) {
             yieldToSeal();
         }
-    }
-
-    private boolean isSealed(TableState state) {
-        return state.successor() != null
-                || log.binding().isLeftBy(state.naming().departure());
     }
 
     private void yieldToSeal() {
@@ -242,18 +238,25 @@ public final class Takeover {
             head.probe();
             return;
         }
-        Runnable witness = () -> new VacuumWitnesses(storage.store()).ensureOne(seen);
         AtomicReference<@Nullable Term> marked = new AtomicReference<>();
-        if (liveness.goesOnInTenure(seen)) {
-            head.check().together(() -> writeFirst(() -> end(seen, address, 0)), liveness::lookAtOwnTenure, witness);
-        } else {
-            // The new marker comes first, so that a store which takes no write costs the old term nothing.
-            head.check()
-                    .together(
-                            () -> writeFirst(() -> marked.set(liveness.newMarkedTerm(platform::randomLong))), witness);
-            end(seen, address, Objects.requireNonNull(marked.get()).id());
-        }
-        TableState end = wholeEnd(endOfTerm(seen));
+        AtomicReference<@Nullable TableState> found = new AtomicReference<>();
+        boolean hasTenure = liveness.goesOnInTenure(seen);
+        head.check()
+                .together(
+                        () -> {
+                            if (hasTenure) {
+                                writeFirst(() -> end(seen, address, 0));
+                            } else {
+                                // The new marker comes first, so that a store which takes no write costs the old term nothing.
+                                writeFirst(() -> marked.set(liveness.newMarkedTerm(platform::randomLong)));
+                                end(seen, address, Objects.requireNonNull(marked.get()).id());
+                            }
+                            found.set(endOfTerm.find(seen));
+                        },
+                        () -> new VacuumWitnesses(storage.store()).ensureOne(seen),
+                        liveness::lookAtOwnTenure,
+                        log.copyWatch()::look);
+        TableState end = found.get();
         Entry.Fence fence = end == null
                 ? null
                 : fence(end, Objects.requireNonNullElseGet(marked.get(), liveness::newTenuredTerm), address);
@@ -276,24 +279,6 @@ public final class Takeover {
         } finally {
             writingSinceNanos = null;
         }
-    }
-
-    /** Reads on from the end of a term until the catalog shows no slot behind it. Null if it is not to be followed. */
-    private @Nullable TableState wholeEnd(@Nullable TableState first) {
-        for (TableState end = first; end != null; end = laterEnd(end)) {
-            TableState found = end;
-            AtomicBoolean isHeld = new AtomicBoolean();
-            AtomicBoolean goesOn = new AtomicBoolean();
-            head.check()
-                    .together(
-                            () -> goesOn.set(head.check().corroborate(found)),
-                            log.copyWatch()::look,
-                            () -> isHeld.set(log.holds(LogCheck.lastOf(found))));
-            if (!goesOn.get()) {
-                return isHeld.get() ? found : null;
-            }
-        }
-        return null;
     }
 
     /**
@@ -348,35 +333,6 @@ public final class Takeover {
         return !term.address().isEmpty()
                 && !liveness.isOwn(term.asTerm())
                 && (term.address().equals(address) || hasFailed.test(term));
-    }
-
-    /** The last state of the term of {@code seen}, which has ended. Null if it is not to be followed. */
-    private @Nullable TableState endOfTerm(TableState seen) {
-        TableState end = head.look();
-        // Earlier formats shared their slots' names, and stop at the first that they cannot read.
-        for (int round = 0; round < MAX_ROUNDS && isOfEarlierFormat(end); round++) {
-            head.fences().writeVacant(end, 0);
-            end = head.look();
-        }
-        boolean isSameTerm = isOfEarlierFormat(seen)
-                ? !isOfEarlierFormat(end) && end.termOrdinal() == 0
-                : end.digest() == seen.digest();
-        return isSameTerm && mayFollow(end) ? end : null;
-    }
-
-    /** Reads on in a term that is known to have more slots. Null if it is not to be followed. */
-    private @Nullable TableState laterEnd(TableState end) {
-        TableState later = head.look();
-        boolean isSameTerm = end.stamp() != null && later.digest() == end.digest();
-        return isSameTerm && later.slot() > end.slot() && mayFollow(later) ? later : null;
-    }
-
-    private boolean mayFollow(TableState end) {
-        return !isSealed(end) && end.features().isWritable();
-    }
-
-    private static boolean isOfEarlierFormat(TableState state) {
-        return state.slot() >= 0 && state.stamp() == null;
     }
 
     /** Returns null if a rival came first. */

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.cluster.members;
 
+import java.util.stream.Stream;
+import dev.ledgerline.core.catalog.FormatMark;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class Roster {
     private static final String FOLDER = Catalog.FOLDER + "_coordinators/";
     private static final Pattern NAME = Pattern.compile(FOLDER + "[0-9a-f]{16}");
-    private static final int MOST_ENTRIES = 256;
+    private static final int MOST_ENTRIES = 512;
+
+    /** Ends the name of an object beside the entry of a process that reads format 5. Release 0.4.0 passes over it. */
+    private static final String READS_FORMAT_5 = ".5";
 
     private final Store root;
 
@@ -29,11 +34,24 @@ final class Roster {
     }
 
     void add(long id, String address) {
+        if (!new FormatMark(root).exists()) {
+            Envelope.WITNESS.create(root, nameOf(id) + READS_FORMAT_5, "");
+        }
         Envelope.WITNESS.create(root, nameOf(id), address);
     }
 
     void remove(long id) {
-        root.delete(List.of(nameOf(id)));
+        root.delete(List.of(nameOf(id), nameOf(id) + READS_FORMAT_5));
+    }
+
+    /** The addresses of those who would refuse format 5. Only a store that has yet to be switched tells. */
+    List<String> ofRelease04() {
+        return ids().stream()
+                .filter(id -> root.size(nameOf(id) + READS_FORMAT_5) < 0)
+                .flatMap(id -> Stream.ofNullable(addressOf(id)))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** A damaged entry is removed, so that its coordinator can store it again. */

@@ -50,12 +50,22 @@ public record Chain(@Tag("l") List<Link> links, @Tag("s") Slot.@Nullable Stamp l
 
     /** Empty if too many terms have begun since. */
     OptionalLong digestAt(long slot) {
+        Link link = linkAt(slot);
+        return link == null ? OptionalLong.empty() : OptionalLong.of(link.digest());
+    }
+
+    boolean isOfTerm(long slot, long term) {
+        Link link = linkAt(slot);
+        return link != null && link.term() == term;
+    }
+
+    private @Nullable Link linkAt(long slot) {
         for (int i = links.size() - 1; i >= 0; i--) {
             if (links.get(i).firstSlot() <= slot) {
-                return OptionalLong.of(links.get(i).digest());
+                return links.get(i);
             }
         }
-        return OptionalLong.empty();
+        return null;
     }
 
     Chain endingWith(Slot.@Nullable Stamp stamp) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.log.state;
 
+import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -111,6 +112,12 @@ public record TableState(
     /** The ordinal of the last slot's term. */
     public long termOrdinal() {
         return chain.newest().ordinal();
+    }
+
+    /** Whether that very slot has led to this state. False too if it is many terms ago, or of format 1 or 2. */
+    public boolean hasPassed(SlotId earlier) {
+        Slot.Stamp stamp = earlier.stamp();
+        return stamp != null && earlier.number() <= slot && chain.isOfTerm(earlier.number(), stamp.term());
     }
 
     /** The last slot's term, even if it has resigned. Null if that slot is of format 1 or 2. */
