@@ -25,7 +25,8 @@ final class UpgradeCommand implements Callable<Integer> {
         Store root = Stores.open(store.location());
         System.out.println(
                 StoreUpgrade.run(root, isForced)
-                        ? "Switched " + root.location() + " to format 5. Tables in use follow within seconds, and others with their next write."
+                        ? "Switched " + root.location()
+                                + " to format 5. Tables in use follow within seconds, and others with their next write."
                         : root.location() + " has format 5 already.");
         return 0;
     }

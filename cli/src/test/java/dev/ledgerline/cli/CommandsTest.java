@@ -1,6 +1,5 @@
 package dev.ledgerline.cli;
 
-import dev.ledgerline.core.envelope.Envelope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import dev.ledgerline.command.Product.Result;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.log;
 
-import java.util.function.Supplier;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.format4.TermMarkers;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and creates one table's slots, and keeps the floor below which they may be gone. Thread-safe. */

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.tenure.Term;
 import java.util.HexFormat;
-import dev.ledgerline.core.log.Milestones.Milestone;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +25,8 @@ public record SlotCopy(Milestone sent, long ordinal, long tenure, Milestone conf
             return Optional.empty();
         }
         return Milestone.parse(name.group(1)).flatMap(sent -> Milestone.parse(name.group(4))
-                .map(confirmed -> new SlotCopy(sent, Long.parseLong(name.group(2)), HexFormat.fromHexDigitsToLong(name.group(3)), confirmed)));
+                .map(confirmed -> new SlotCopy(
+                        sent, Long.parseLong(name.group(2)), HexFormat.fromHexDigitsToLong(name.group(3)), confirmed)));
     }
 
     public long slot() {
@@ -41,6 +42,7 @@ public record SlotCopy(Milestone sent, long ordinal, long tenure, Milestone conf
     }
 
     public String objectName() {
-        return sent.objectName() + "-copy-t" + ordinal + "-" + HexFormat.of().toHexDigits(tenure) + "-after-" + confirmed.objectName();
+        return sent.objectName() + "-copy-t" + ordinal + "-" + HexFormat.of().toHexDigits(tenure) + "-after-"
+                + confirmed.objectName();
     }
 }

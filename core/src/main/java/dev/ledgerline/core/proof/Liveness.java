@@ -1,10 +1,9 @@
 package dev.ledgerline.core.proof;
 
-import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.io.SharedRead;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
-import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
@@ -168,7 +167,18 @@ public final class Liveness {
         }
     }
 
-    /** For a term that never began, or that no record can be stored for. It ends nothing, since a marker may come back. */
+    /**
+     * For a caller that will wait until the sequencer gives no word, since the record has met this {@code failure}. Throws
+     * unless the term has lost its marker, or the store is full.
+     */
+    public void endWithoutRecord(Term term, StoreException failure) {
+        if (term.tenure() != null && !StoreException.tellsOfFullStore(failure)) {
+            throw failure;
+        }
+        withdraw(term);
+    }
+
+    /** For a term that never began. It ends nothing, since a marker may come back. */
     public void withdraw(Term term) {
         if (term.tenure() == null) {
             log.markers().delete(term.id());
@@ -214,7 +224,7 @@ public final class Liveness {
             log.terms().findLater();
             return Stream.ofNullable(log.terms().readFence(log.terms().newest()))
                     .flatMap(slot -> slot.entries().stream())
- .flatMap(entry -> entry instanceof Entry.Fence fence ? Stream.of(fence.asTerm()) : Stream.empty());
+                    .flatMap(entry -> entry instanceof Entry.Fence fence ? Stream.of(fence.asTerm()) : Stream.empty());
         } catch (CorruptException damaged) {
             return Stream.empty();
         }
@@ -222,10 +232,12 @@ public final class Liveness {
 
     private Tenure looked(Term term) {
         Tenure tenure = tenureOf(term);
-        return tenure.hasEnded(term.id()) ? tenure : log.watch(() -> {
-            tenure.look();
-            return tenure;
-        });
+        return tenure.hasEnded(term.id())
+                ? tenure
+                : log.watch(() -> {
+                    tenure.look();
+                    return tenure;
+                });
     }
 
     private Tenure tenureOf(Term term) {

@@ -174,7 +174,7 @@ final class HighWatermark {
             liveness.end(term);
         } catch (StoreException unrecorded) {
             try {
-                liveness.withdraw(term);
+                liveness.endWithoutRecord(term, unrecorded);
             } catch (StoreException e) {
                 requireDeniedToCommand(e);
             }

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.sequence;
 
-import java.util.Objects;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Milestones.Milestone;
 import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.LogCheck;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The object outside a table's folder by which the loss of an acknowledged slot shows. */
@@ -15,7 +15,8 @@ enum SecondRecord {
     COPY {
         @Override
         SlotCopy copyOf(TableState result, Milestone confirmed) {
-            long tenure = Objects.requireNonNull(Objects.requireNonNull(result.lastTerm()).tenure());
+            long tenure = Objects.requireNonNull(
+                    Objects.requireNonNull(result.lastTerm()).tenure());
             return new SlotCopy(LogCheck.milestoneOf(result), result.termOrdinal(), tenure, confirmed);
         }
 

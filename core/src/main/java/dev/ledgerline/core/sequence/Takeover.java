@@ -8,7 +8,6 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.Liveness;
-import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.tenure.Term;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Predicate;
@@ -247,9 +245,13 @@ public final class Takeover {
                             if (hasTenure) {
                                 writeFirst(() -> end(seen, address, 0));
                             } else {
-                                // The new marker comes first, so that a store which takes no write costs the old term nothing.
+                                // The new marker comes first, so that a store which takes no write costs the old term
+                                // nothing.
                                 writeFirst(() -> marked.set(liveness.newMarkedTerm(platform::randomLong)));
-                                end(seen, address, Objects.requireNonNull(marked.get()).id());
+                                end(
+                                        seen,
+                                        address,
+                                        Objects.requireNonNull(marked.get()).id());
                             }
                             found.set(endOfTerm.find(seen));
                         },

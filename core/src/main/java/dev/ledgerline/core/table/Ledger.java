@@ -88,7 +88,11 @@ public final class Ledger implements AutoCloseable {
                         binding,
                         resources,
                         clock,
-tenures, planner, peers, members, probe,
+                        tenures,
+                        planner,
+                        peers,
+                        members,
+                        probe,
                         () -> maxTailBytes(binding.name())));
         this.finder = new TableFinder(root, resources, catalog, tables);
         this.names = new NameChanges(root, resources, catalog, tables, finder);

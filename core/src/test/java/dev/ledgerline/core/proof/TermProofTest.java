@@ -1,7 +1,5 @@
 package dev.ledgerline.core.proof;
 
-import dev.ledgerline.core.log.state.TableState;
-import dev.ledgerline.core.tenure.Tenures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,7 @@ import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.replay.History;
 import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.TermProof.Claim;
 import dev.ledgerline.core.proof.TermProof.Purpose;
 import dev.ledgerline.core.proof.TermProof.Question;
@@ -23,6 +22,7 @@ import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,9 +39,13 @@ class TermProofTest {
     private final TestResources resources = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline());
     private final Storage storage = Storage.in(Placement.inPlace("t").logFolder(store), resources.resources());
     private final Log log = new Log(storage, Binding.unpublished("t", Placement.inPlace("t")));
-    private final Liveness liveness = new Liveness(log, new Tenures(store, resources.resources()), () -> TableState.BLANK);
+    private final Liveness liveness =
+            new Liveness(log, new Tenures(store, resources.resources()), () -> TableState.BLANK);
     private final TermProof proof = new TermProof(
-            storage, log, liveness, new LogCheck(storage, log, new History(storage, log, new Roots(storage, log)), liveness));
+            storage,
+            log,
+            liveness,
+            new LogCheck(storage, log, new History(storage, log, new Roots(storage, log)), liveness));
 
     @AfterEach
     void close() {

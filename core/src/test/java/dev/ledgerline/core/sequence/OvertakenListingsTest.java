@@ -1,7 +1,5 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.tenure.Tenures;
-import dev.ledgerline.core.proof.Liveness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.catalog.Binding;
@@ -14,6 +12,7 @@ import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.replay.VacuumWitnesses;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.ForwardingStore;
@@ -21,6 +20,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,7 @@ class OvertakenListingsTest {
             Log log = new Log(storage, Binding.unpublished("t", place));
             Log cleaner = new Log(storage, Binding.unpublished("t", place));
             Liveness liveness = new Liveness(log, new Tenures(store, resources.resources()), () -> TableState.BLANK);
-LogCheck check = new LogCheck(storage, log, new History(storage, log, new Roots(storage, log)), liveness);
+            LogCheck check = new LogCheck(storage, log, new History(storage, log, new Roots(storage, log)), liveness);
             cleaner.raiseFloor(10);
             cleaner.raiseFloor(20);
             objects.at(0, Kind.ANSWER.of("floor/"), () -> cleaner.raiseFloor(30));

@@ -1,7 +1,5 @@
 package dev.ledgerline.core.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.disk.LocalDisk;
@@ -15,8 +13,10 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Ledger;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;

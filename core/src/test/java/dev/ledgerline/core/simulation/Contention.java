@@ -1,6 +1,5 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.tenure.Tenures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
@@ -9,6 +8,7 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

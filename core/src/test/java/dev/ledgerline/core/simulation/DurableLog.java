@@ -1,8 +1,5 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.tenure.Tenures;
-import dev.ledgerline.core.tenure.Tenure;
-import dev.ledgerline.core.store.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.catalog.Catalog;
@@ -13,7 +10,10 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Ordinals;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.tenure.Tenure;
+import dev.ledgerline.core.tenure.Tenures;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -58,7 +58,9 @@ final class DurableLog {
             if (slot.number() > 0 && tenure == null && fence.tenure() != null) {
                 world.truth.count("table switched");
             }
-            assertThat(slot.number() > 0 && tenure != null && fence.tenure() == null).as("a log goes back to format 4").isFalse();
+            assertThat(slot.number() > 0 && tenure != null && fence.tenure() == null)
+                    .as("a log goes back to format 4")
+                    .isFalse();
             tenure = fence.tenure();
             term = fence.term();
             givesWord = fence.marked();
@@ -201,7 +203,9 @@ final class DurableLog {
     private boolean isUnended() {
         Store objects = world.store.objects();
         if (tenure != null) {
-            return objects.list(Tenures.FOLDER + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE).stream()
+            return objects
+                    .list(Tenures.FOLDER + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE)
+                    .stream()
                     .map(record -> Envelope.TENURE.read(objects, record, Tenure.Ending.class))
                     .noneMatch(ending -> ending.endsAll() || ending.revoked().contains(term));
         }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.api.At;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,7 +86,11 @@ class HeldWritesTest {
         Long version = commitAround(table, held, meanwhile);
 
         assertThat(version).isEqualTo(2);
-        assertThat(bench.start("reader").ledger.table(TableFixture.NAME).log().current().version())
+        assertThat(bench.start("reader")
+                        .ledger
+                        .table(TableFixture.NAME)
+                        .describe(At.newest())
+                        .version())
                 .isEqualTo(2);
     }
 
@@ -93,7 +98,7 @@ class HeldWritesTest {
     private Long commitAround(Table table, Duration held, Runnable meanwhile) {
         Bench.Node clock = bench.start("sequencer");
         hold = held;
-        heldTerm = "%016x".formatted(table.log().head().peek().sequencer().term());
+        heldTerm = "%016x".formatted(TableFixture.logOf(table).head().peek().sequencer().term());
         AtomicReference<Long> version = new AtomicReference<>();
         AtomicReference<LedgerlineException> refusal = new AtomicReference<>();
         clock.start(() -> {
@@ -132,7 +137,8 @@ class HeldWritesTest {
     }
 
     private Duration latency(StoreStep step) {
-        boolean isOfSlot = step.name().contains(TableFixture.SLOT_COPY) || step.name().contains("/log/");
+        boolean isOfSlot =
+                step.name().contains(TableFixture.SLOT_COPY) || step.name().contains("/log/");
         if (step.kind() != Kind.CREATE) {
             return Duration.ofNanos(100_000);
         }

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.catalog.FormatMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.FormatMark;
 import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.table.Ledger;

@@ -43,7 +43,7 @@ class TakeoverCostTest {
     }
 
     @Test
-    void format4TakesFourWritesForEachTable() {
+    void format4TakesFiveWritesForEachTable() {
         assertThat(cost(true, 1, 0).writes).isEqualTo(5);
         assertThat(cost(true, 1, 3).writes).isEqualTo(5);
         assertThat(cost(true, TABLES, 0).writes).isEqualTo(5L * TABLES);
@@ -61,7 +61,7 @@ class TakeoverCostTest {
                 for (int i = 0; i < tables; i++) {
                     Table table = sequencer.ledger.create("t" + i, TableFixture.FILES_OPTIONAL);
                     commit(table, "first");
-                    table.log().head().audit();
+                    TableFixture.logOf(table).head().audit();
                     heir.ledger.table("t" + i).describe(At.newest());
                     IntStream.range(0, unseenCommits).forEach(number -> commit(table, "unseen-" + number));
                 }
@@ -72,9 +72,9 @@ class TakeoverCostTest {
 
                 List<StoreStep> steps = heir.store.recordSteps();
                 long startNanos = heir.nanoTime();
-                forEach(heir, tables, table -> table.log()
+                forEach(heir, tables, table -> TableFixture.logOf(table)
                         .takeover()
-                        .inherit(table.log().head().peek(), "heir"));
+                        .inherit(TableFixture.logOf(table).head().peek(), "heir"));
                 long tookNanos = heir.nanoTime() - startNanos;
                 // The last step holds up only writes.
                 heir.sleep(ROUND_TRIP.multipliedBy(3));
@@ -87,7 +87,6 @@ class TakeoverCostTest {
                         requests.stream().filter(Kind.LIST.of("")).count(),
                         requests.stream().filter(StoreStep::isWrite).count(),
                         Math.round((double) tookNanos / (double) ROUND_TRIP.toNanos()));
-                if (tables == 1) requests.forEach(System.out::println);
             });
         }
         System.out.printf("Format %d, %d tables, %d unseen: %s%n", isOldStore ? 4 : 5, tables, unseenCommits, cost[0]);

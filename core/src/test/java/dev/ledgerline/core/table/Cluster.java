@@ -1,16 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.catalog.Binding;
-import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.tenure.Term;
-import dev.ledgerline.core.tenure.Tenures;
-import dev.ledgerline.core.store.StoreStep.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.BlockCache;
+import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.Peers;
@@ -23,13 +19,17 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.tenure.Tenures;
+import dev.ledgerline.core.tenure.Term;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,7 +57,8 @@ final class Cluster implements AutoCloseable {
     /** The write that ends a term, and the read that shows it to last, in either format. */
     static final Predicate<StoreStep> END_OF_TERM = Kind.CREATE.of("/ended/").or(Kind.CREATE.of(Tenures.FOLDER));
 
-    static final Predicate<StoreStep> LOOK_AT_TERM = Kind.READ.of("/terms/").or(Kind.READ.of(Tenures.FOLDER)).or(Kind.LIST.of(Tenures.FOLDER));
+    static final Predicate<StoreStep> LOOK_AT_TERM =
+            Kind.READ.of("/terms/").or(Kind.READ.of(Tenures.FOLDER)).or(Kind.LIST.of(Tenures.FOLDER));
 
     final Model model;
     final ManualClock clock;

@@ -1,17 +1,16 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.tenure.Tenures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,9 @@
 package dev.ledgerline.core.table;
 
-import java.util.stream.Stream;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import dev.ledgerline.core.tenure.Tenures;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
@@ -17,15 +13,19 @@ import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Followers that ask the sequencer for the end of the log. */
 @ParameterizedClass(name = "in format 4: {0}")
@@ -37,11 +37,11 @@ class FeedRacesTest {
     private final Cluster.Node follower;
 
     FeedRacesTest(boolean isOldStore) {
-this.isOldStore = isOldStore;
-this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
-this.sequencer = cluster.startRemote("sequencer");
-this.follower = cluster.startRemote("follower");
-}
+        this.isOldStore = isOldStore;
+        this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
+        this.sequencer = cluster.startRemote("sequencer");
+        this.follower = cluster.startRemote("follower");
+    }
 
     @BeforeEach
     void follow() {
@@ -142,7 +142,11 @@ this.follower = cluster.startRemote("follower");
         sequencer.store.crashAt(0, Kind.CREATED.of("log/"));
         assertThatThrownBy(() -> sequencer.append(1)).isInstanceOf(SimulatedCrash.class);
         Cluster.Node reader = cluster.start();
-        reader.store.failAlways(Kind.CREATE.of(""));
+        reader.store.onEveryStep(step -> {
+            if (step.kind() == Kind.CREATE) {
+                throw new StoreException(isOldStore ? "The store failed." : "No space left on device");
+            }
+        });
         assertThat(reader.version()).isEqualTo(2);
     }
 
@@ -160,9 +164,9 @@ this.follower = cluster.startRemote("follower");
     }
 
     @Test
-    void aCommandThatMerelyFailsToEndATermServesNoSlotThatIsTakenBack() {
+    void aCommandThatMerelyFailsToEndATermServesNoUnconfirmedSlot() {
         Cluster.Node command = cluster.start();
-        command.store.failAlways(Kind.DELETE.of(""));
+        command.store.failAlways((isOldStore ? Kind.DELETE : Kind.CREATE).of(""));
         assertRefused(ErrorCode.BUSY, command::version);
     }
 
@@ -320,10 +324,12 @@ this.follower = cluster.startRemote("follower");
     private void assertOnlyChecks(List<StoreStep> steps) {
         assertThat(steps).noneMatch(Kind.LIST.of(""));
         List<String> ofTerm = isOldStore ? List.of(".*/terms/.*", ".*/ended/.*") : List.of(Tenures.FOLDER + ".*");
-        List<String> wanted = Stream.concat(ofTerm.stream(), Stream.of(".*/fence", "_catalog/t/\\d+", ".*/log/.*\\d")).toList();
+        List<String> wanted = Stream.concat(ofTerm.stream(), Stream.of(".*/fence", "_catalog/t/\\d+", ".*/log/.*\\d"))
+                .toList();
         List<StoreStep> reads = steps.stream().filter(Kind.READ.of("")).toList();
         assertThat(reads).hasSameSizeAs(wanted);
-        assertThat(wanted).allMatch(name -> reads.stream().anyMatch(read -> read.name().matches(name)));
+        assertThat(wanted)
+                .allMatch(name -> reads.stream().anyMatch(read -> read.name().matches(name)));
     }
 
     private void denyEnding(StoreStep step) {

@@ -1,7 +1,5 @@
 package dev.ledgerline.core.table;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slots that are in flight together, and land in any order or not at all. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -39,9 +39,9 @@ class PipelineRacesTest {
     private final Cluster.Node sequencer;
 
     PipelineRacesTest(boolean isOldStore) {
-this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
-this.sequencer = cluster.start("sequencer");
-}
+        this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
+        this.sequencer = cluster.start("sequencer");
+    }
 
     @BeforeEach
     void lead() {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.sequence.TableLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -114,6 +115,10 @@ public final class TableFixture implements AutoCloseable {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(Placement.inPlace(NAME));
+    }
+
+    public static TableLog logOf(Table table) {
+        return table.log();
     }
 
     /** Tries to depose the sequencer, however well that is doing. */

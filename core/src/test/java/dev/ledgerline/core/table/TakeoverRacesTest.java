@@ -1,9 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.tenure.Term;
-import dev.ledgerline.core.tenure.Tenures;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +21,8 @@ import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.tenure.Tenures;
+import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,8 +32,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A takeover among a predecessor's slots, its readers and a rival's fence. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -52,12 +52,12 @@ class TakeoverRacesTest {
     private long first;
 
     TakeoverRacesTest(boolean isOldStore) {
-this.isOldStore = isOldStore;
-this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
-this.sequencer = cluster.startRemote("sequencer");
-this.successor = cluster.startRemote("successor");
-this.follower = cluster.startRemote("follower");
-}
+        this.isOldStore = isOldStore;
+        this.cluster = new Cluster(Cluster.DEFINITION, isOldStore);
+        this.sequencer = cluster.startRemote("sequencer");
+        this.successor = cluster.startRemote("successor");
+        this.follower = cluster.startRemote("follower");
+    }
 
     @BeforeEach
     void lead() {
@@ -76,7 +76,9 @@ this.follower = cluster.startRemote("follower");
     @Test
     void aSuccessorEndsTheTermBeforeItReadsTheLog() {
         List<Boolean> unended = new ArrayList<>();
-        successor.pauseAt(Cluster.END_OF_TERM, () -> successor.pauseAt(Kind.LIST.of("log/"), () -> unended.add(cluster.isLastTermUnended())));
+        successor.pauseAt(
+                Cluster.END_OF_TERM,
+                () -> successor.pauseAt(Kind.LIST.of("log/"), () -> unended.add(cluster.isLastTermUnended())));
         successor.pauseAt(Kind.CREATE.of("log/"), () -> unended.add(cluster.isLastTermUnended()));
 
         succeed();
@@ -236,7 +238,8 @@ this.follower = cluster.startRemote("follower");
 
     @Test
     void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
-        Entry.Fence rival = Entry.Fence.of(new Term(7, start.sequencer().tenure()), "sequencer", true, start.termOrdinal() + 1);
+        Entry.Fence rival =
+                Entry.Fence.of(new Term(7, start.sequencer().tenure()), "sequencer", true, start.termOrdinal() + 1);
         Log log = follower.table().log().log();
         if (isOldStore) {
             log.markers().create(rival.term());
@@ -333,7 +336,9 @@ this.follower = cluster.startRemote("follower");
 
     @Test
     void aRivalWhoseFenceCameFirstKeepsItsTerm() {
-        successor.pauseAt(Kind.DELETE.of("terms/").or(Kind.CREATED.of(Tenures.FOLDER)), () -> TableFixture.takeOver(follower.table()));
+        successor.pauseAt(
+                Kind.DELETE.of("terms/").or(Kind.CREATED.of(Tenures.FOLDER)),
+                () -> TableFixture.takeOver(follower.table()));
 
         succeed();
 

@@ -203,8 +203,7 @@ class TenuresTest {
         objects.truncate(records().get(0), 10);
         List<Boolean> lasts = new ArrayList<>();
         heir.pauseAt(
-                FENCE,
-                () -> lasts.add(sequencer.table().log().head().liveness().lasts(fenceOf(sequencer))));
+                FENCE, () -> lasts.add(sequencer.table().log().head().liveness().lasts(fenceOf(sequencer))));
 
         TableFixture.takeOver(heir.table());
 

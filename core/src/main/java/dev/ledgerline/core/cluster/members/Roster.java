@@ -1,14 +1,14 @@
 package dev.ledgerline.core.cluster.members;
 
-import java.util.stream.Stream;
-import dev.ledgerline.core.catalog.FormatMark;
 import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.catalog.FormatMark;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored list of coordinators: each one's address, under its process's random number. */

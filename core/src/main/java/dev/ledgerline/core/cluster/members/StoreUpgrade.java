@@ -22,8 +22,9 @@ public final class StoreUpgrade {
             mark.create();
             return false;
         } else if (root.list(Catalog.FOLDER, "", 1).isEmpty()) {
-            throw LedgerlineException.notFound(root.location() + " has no catalog. Check the store's location."
-                    + " A new store needs no upgrade, and one of release 0.3 or earlier must first be served by this release.");
+            throw LedgerlineException.notFound(
+                    root.location() + " has no catalog. Check the store's location."
+                            + " A new store needs no upgrade, and one of release 0.3 or earlier must first be served by this release.");
         }
         List<String> older = isForced ? List.of() : new Roster(root).ofRelease04();
         if (!older.isEmpty() && !mark.exists()) {

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.log.state;
 
-import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
@@ -12,6 +11,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.Layout;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.VersionRange;
 import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.run.RunId;
