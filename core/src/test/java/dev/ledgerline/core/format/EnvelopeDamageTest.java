@@ -122,10 +122,11 @@ class EnvelopeDamageTest {
                 sample.table().checkpoint(false);
             }
         }
-        objectsOf(kind).forEach(name -> store.damage(name, bytes -> {
- bytes[HEADER_BYTES - 1] = Envelope.NEWEST_FORMAT;
- return raise(bytes, HEADER_BYTES - 1);
-}));
+        objectsOf(kind)
+                .forEach(name -> store.damage(name, bytes -> {
+                    bytes[HEADER_BYTES - 1] = Envelope.NEWEST_FORMAT;
+                    return raise(bytes, HEADER_BYTES - 1);
+                }));
 
         assertAsksForAnUpgrade(store);
     }

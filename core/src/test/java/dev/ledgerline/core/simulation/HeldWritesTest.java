@@ -1,9 +1,9 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.api.At;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.MemoryStore;
@@ -98,7 +98,8 @@ class HeldWritesTest {
     private Long commitAround(Table table, Duration held, Runnable meanwhile) {
         Bench.Node clock = bench.start("sequencer");
         hold = held;
-        heldTerm = "%016x".formatted(TableFixture.logOf(table).head().peek().sequencer().term());
+        heldTerm = "%016x"
+                .formatted(TableFixture.logOf(table).head().peek().sequencer().term());
         AtomicReference<Long> version = new AtomicReference<>();
         AtomicReference<LedgerlineException> refusal = new AtomicReference<>();
         clock.start(() -> {
