@@ -3,15 +3,20 @@ package dev.ledgerline.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.server.Served;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HexFormat;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,13 +29,14 @@ class ProofRouteTest {
     private final HttpPeers peers = new HttpPeers("http://self", null, null, 4);
 
     @Test
-    void aSequencerOffersProofsAndGivesThemWhileItsMarkerExists(@TempDir Path folder) throws IOException {
+    void aSequencerOffersProofsAndGivesThemUntilItsTermIsRevoked(@TempDir Path folder) throws IOException {
         try (Served served = new Served(folder)) {
             served.commit(served.create("t"), Served.adds(0, 1));
-            Path marker = markerIn(folder.resolve("store"));
-            long term = HexFormat.fromHexDigitsToLong(marker.getFileName().toString());
-            String log = marker.getParent().getParent().toString();
-            long caller = new StoreProof(Stores.open(log), 7).present(term);
+            Store root = Stores.open(folder.resolve("store").toString());
+            Store log = Catalog.placementOf(root, "t").logFolder(root);
+            Slot first = Envelope.SLOT.read(log, SlotName.ofFence(0).objectName(), Slot.class);
+            long term = first.term();
+            long caller = new StoreProof(log, 7).present(term);
             Feed.Question forProof = new Feed.Question(term, 1, caller, true);
             assertThat(peers.offersProofs(served.url())).isFalse();
 
@@ -43,15 +49,12 @@ class ProofRouteTest {
                 Served.await(
                         "it gives a proof", () -> peers.slotsAfter(served.url(), "t", forProof, PATIENCE).length == 1);
             }
-            Files.delete(marker);
+            try (TestResources other = TestResources.inline(32 << 20)) {
+                new Tenures(root, other.resources())
+                        .get(((Entry.Fence) first.entries().get(0)).tenure())
+                        .revoke(term);
+            }
             assertThat(peers.slotsAfter(served.url(), "t", forProof, PATIENCE)).isEmpty();
-        }
-    }
-
-    private static Path markerIn(Path store) throws IOException {
-        try (Stream<Path> markers = Files.find(
-                store, Integer.MAX_VALUE, (path, attributes) -> path.toString().matches(".*/terms/[0-9a-f]{16}"))) {
-            return markers.findFirst().orElseThrow();
         }
     }
 }
