@@ -1,5 +1,6 @@
 package dev.ledgerline.check.process;
 
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 final class BucketShelf implements Shelf {
@@ -32,6 +34,24 @@ final class BucketShelf implements Shelf {
     public boolean put(String file, byte[] bytes) {
         s3.putObject(put -> put.bucket(bucket(file)).key(key(file)), RequestBody.fromBytes(bytes));
         return true;
+    }
+
+    @Override
+    public boolean create(String file, byte[] bytes) {
+        try {
+            s3.putObject(put -> put.bucket(bucket(file)).key(key(file)).ifNoneMatch("*"), RequestBody.fromBytes(bytes));
+            return true;
+        } catch (S3Exception e) {
+            if (e.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    @Override
+    public void delete(String file) {
+        s3.deleteObject(delete -> delete.bucket(bucket(file)).key(key(file)));
     }
 
     @Override

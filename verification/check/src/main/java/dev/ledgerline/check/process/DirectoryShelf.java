@@ -6,6 +6,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -19,6 +20,22 @@ final class DirectoryShelf implements Shelf {
         } catch (NoSuchFileException | FileAlreadyExistsException removed) {
             return false;
         }
+    }
+
+    @Override
+    public boolean create(String file, byte[] bytes) throws IOException {
+        Files.createDirectories(Path.of(file).getParent());
+        try {
+            Files.write(Path.of(file), bytes, StandardOpenOption.CREATE_NEW);
+            return true;
+        } catch (FileAlreadyExistsException taken) {
+            return false;
+        }
+    }
+
+    @Override
+    public void delete(String file) throws IOException {
+        Files.delete(Path.of(file));
     }
 
     @Override

@@ -110,6 +110,20 @@ public final class LocalCluster implements AutoCloseable {
         program.startReplacing(options.firstLauncher().toString(), options.launcher.toString());
     }
 
+    /** Switches the store to the format of the release under test, and returns whether that succeeded. */
+    boolean upgradeStore() throws IOException, InterruptedException {
+        ProcessBuilder command = new ProcessBuilder(options.launcher.toString(), "upgrade", "--store", store.location())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("upgrade.log").toFile()));
+        command.environment().putAll(store.environment());
+        return command.start().waitFor() == 0;
+    }
+
+    String location() {
+        return store.location();
+    }
+
     public Target target(String table) {
         return new Target(urls(), tokens, table, store.isRemote() ? Optional.empty() : Optional.of(store.folder()));
     }

@@ -1,6 +1,8 @@
 package dev.ledgerline.check.process;
 
 import dev.ledgerline.check.history.Event.Fault;
+import dev.ledgerline.check.history.Event.Malformed;
+import dev.ledgerline.check.history.Event.Reached;
 import dev.ledgerline.check.history.Recorder;
 import dev.ledgerline.check.load.Load;
 import java.io.IOException;
@@ -9,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Upgrades the coordinators one at a time and then the workers, and stays a while with each mixture. Commands keep the
+ * Upgrades the coordinators one at a time and then the workers and the store, and stays a while with each mixture. Commands keep the
  * older release throughout.
  *
  * @param sequencerFirst whether each step takes the sequencer if it can, or leaves it for last
@@ -33,6 +35,10 @@ public record RollingUpgrade(LocalCluster cluster, String table, Recorder record
         for (Program worker : cluster.workers()) {
             cluster.upgrade(worker);
         }
+        recorder.add(
+                cluster.upgradeStore()
+                        ? new Reached("store switched")
+                        : new Malformed("", recorder.now(), "`upgrade` refused the store"));
         Thread.sleep(stayMillis);
     }
 

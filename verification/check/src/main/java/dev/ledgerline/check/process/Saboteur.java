@@ -50,6 +50,9 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
                     Thread.sleep(lull.toMillis());
                 }
                 harmCoordinator(round);
+                if (round % ROUNDS_BETWEEN_LULLS == 1) {
+                    spoilTenure();
+                }
                 if (!cluster.cuts().isEmpty()) {
                     cutOff(cluster.cuts().get(round % cluster.cuts().size()));
                 }
@@ -70,6 +73,15 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
         }
         Harm harm = Harm.values()[round % Harm.values().length];
         strike(harm, 4, victim -> inflict(harm, victim));
+    }
+
+    private void spoilTenure() throws IOException, InterruptedException {
+        Thread.sleep(1_000);
+        long start = recorder.now();
+        if (new LogHarms(cluster, table).spoilTenure()) {
+            Thread.sleep(2_000);
+            recorder.add(new Fault(start, recorder.now(), "spoil_tenure", "the store", false));
+        }
     }
 
     private void cutOff(Network.Cut cut) throws IOException, InterruptedException {
@@ -181,6 +193,11 @@ public record Saboteur(LocalCluster cluster, String table, Duration lull, Record
         }
         for (Coordinator coordinator : cluster.coordinators()) {
             coordinator.awaitExit();
+        }
+        if (new LogHarms(cluster, table).loseLastSlot()) {
+            recorder.add(new Reached("last slot lost"));
+        }
+        for (Coordinator coordinator : cluster.coordinators()) {
             coordinator.wipe();
             coordinator.start();
         }

@@ -8,6 +8,11 @@ public interface Shelf extends AutoCloseable {
     /** Returns false if the folder was removed under the write. */
     boolean put(String file, byte[] bytes) throws IOException;
 
+    /** Returns false if the name is taken. */
+    boolean create(String file, byte[] bytes) throws IOException;
+
+    void delete(String file) throws IOException;
+
     Optional<byte[]> get(String file) throws IOException;
 
     /** Deletes one object after another, until it has found the folder empty. */
