@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.catalog.Catalog;
-import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Slot;
@@ -49,8 +49,8 @@ class ProofRouteTest {
                 Served.await(
                         "it gives a proof", () -> peers.slotsAfter(served.url(), "t", forProof, PATIENCE).length == 1);
             }
-            try (TestResources other = TestResources.inline(32 << 20)) {
-                new Tenures(root, other.resources())
+            try (Resources other = Resources.temporary(64 << 20, 1 << 20)) {
+                new Tenures(root, other)
                         .get(((Entry.Fence) first.entries().get(0)).tenure())
                         .revoke(term);
             }
