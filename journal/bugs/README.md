@@ -73,7 +73,6 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
-- [A copy that landed without its slot stopped a sound table](lone-copy-stopped-a-sound-table.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
@@ -141,6 +140,7 @@ None of these has a test. They come on top of the known issues that have no link
 
 ## Fixed since 0.4.0
 
+- [A copy that landed without its slot stopped a sound table](lone-copy-stopped-a-sound-table.md)
 - [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
 - [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)
 - [A stale mark stopped the making of spares](stale-mark-stopped-spares.md)

@@ -123,6 +123,7 @@ public sealed interface Entry {
      * @param effect null before format 4, or if damage hid it
      * @param sent null before format 4, or without a client's key
      * @param handedIn the ids that its inline or amended runs had in a client's handle
+     * @param found null if no file was required, and before format 5
      */
     @Tag("commit")
     record Commit(
@@ -144,7 +145,8 @@ public sealed interface Entry {
             @Tag("w") @Nullable CommitKind kind,
             @Tag("f") @Nullable Effect effect,
             @Tag("s") @Nullable Sent sent,
-            @Tag("h") @Nullable List<RunId> handedIn)
+            @Tag("h") @Nullable List<RunId> handedIn,
+            @Tag("l") @Nullable FilesFound found)
             implements Entry {
         /** One with only what format 2 kept. */
         public Commit(
@@ -175,6 +177,7 @@ public sealed interface Entry {
                     merge,
                     epoch,
                     restoredEpochs,
+                    null,
                     null,
                     null,
                     null,

@@ -52,7 +52,7 @@ public final class LogCheck {
         this.history = history;
         this.storage = storage;
         this.log = log;
-        this.repair = new SlotRepair(storage, log, history);
+        this.repair = new SlotRepair(storage, log);
         this.localMilestone = new LocalMilestone(storage, log, this::lacks);
     }
 
@@ -111,7 +111,7 @@ public final class LogCheck {
     }
 
     /** For a slot that was absent a moment ago. */
-    private boolean isPutBack(SlotId missed) {
+    public boolean isPutBack(SlotId missed) {
         return isPutBack(missed, log.milestones().reach().lastCopies().stream());
     }
 

@@ -1,17 +1,14 @@
 package dev.ledgerline.core.proof;
 
-import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.FilesFound;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotCopy;
-import dev.ledgerline.core.log.replay.History;
 import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.Storage;
-import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunRef;
@@ -20,8 +17,6 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Puts a log's last slots back from their copies. Any process may do so at any time, since that is no more than a second
  * landing of the sequencer's own write. Thread-safe.
  */
-record SlotRepair(Storage storage, Log log, History history) {
+record SlotRepair(Storage storage, Log log) {
     private static final Logger LOG = LoggerFactory.getLogger(SlotRepair.class);
 
     /** A folder that was set back lacks all of a commit's new files and runs, so a few tell. */
@@ -78,18 +73,15 @@ record SlotRepair(Storage storage, Log log, History history) {
                 .reopen(run)
                 .entries()
                 .advance());
-        if (commit.kind() == CommitKind.RESTORE) {
-            // It brings no new file.
+        // In a bucket a mere crash leaves a copy alone, so this must ask for no file that the commit was taken without.
+        FilesFound found = commit.found();
+        if (found == null) {
             return;
         }
-        Store folder = log.binding().tableFolder();
-        List<LiveSample.File> absent = someAddsOf(commit).stream()
-                .filter(file -> lacks(folder, file.path()))
-                .toList();
-        if (!absent.isEmpty()) {
-            absent.stream().filter(neededIn(folder)).findFirst().ifPresent(file -> {
+        for (LiveSample.File file : someAddsOf(commit)) {
+            if (found.includes(file.size()) && lacks(log.binding().tableFolder(), file.path())) {
                 throw CorruptException.missing(file.path());
-            });
+            }
         }
     }
 
@@ -106,25 +98,6 @@ record SlotRepair(Storage storage, Log log, History history) {
             }
         }
         return added;
-    }
-
-    /**
-     * Which files a commit to this table surely had. In a bucket a mere crash leaves a copy alone, so there this must ask
-     * for no more than the commit's own look did.
-     */
-    private Predicate<LiveSample.File> neededIn(Store folder) {
-        TableState end = history.newest(List.of(), Set.of());
-        String stated = end.exists() ? end.definition().properties().get(TableProperties.REQUIRE_FILES) : "false";
-        if (stated != null) {
-            return file -> stated.equals("true");
-        }
-        boolean isRemote = folder.isRemote();
-        List<LiveSample.File> live = LiveSample.of(storage, end.files(), LiveSample.USUAL_FILES).stream()
-                .filter(file -> !file.isImported())
-                .toList();
-        boolean hasFiles = !live.isEmpty()
-                && live.stream().allMatch(file -> isRemote ? file.isIn(() -> folder) : !lacks(folder, file.path()));
-        return file -> hasFiles && !(isRemote && LiveSample.isPlaceholder(file.size()));
     }
 
     /** False if the store takes no such name, or does not let this process see data files. */

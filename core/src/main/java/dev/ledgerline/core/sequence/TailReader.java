@@ -130,7 +130,7 @@ final class TailReader {
     private TableState newest(TableState known) {
         TableState end = history.newest(known.upkeep().damaged(), Set.of());
         SlotId last = LogCheck.lastOf(end);
-        if (end.upkeep().checkpointSlot() == end.slot() && !log.holdsOrHasPassed(last)) {
+        if (end.upkeep().checkpointSlot() == end.slot() && !log.holdsOrHasPassed(last) && !check.isPutBack(last)) {
             throw log.lacks(last);
         }
         return end;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreException;
@@ -274,6 +273,18 @@ class SlotCopiesTest {
         assertThat(objects.names()).doesNotContain(lost);
     }
 
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void itIsPutBackUnderARootOfItsOwn(boolean remote) {
+        Node first = start("a", remote);
+        first.append(2);
+        first.table().log().roots().write(first.table().log().current());
+        first.store.crash();
+        loseLastSlot();
+
+        start("a", remote).assertCurrent();
+    }
+
     @Test
     void verifyReportsADamagedCopyUntilALaterOneReplacesIt() {
         Node node = cluster.start("a");
@@ -321,7 +332,6 @@ class SlotCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "lone-copy-stopped-a-sound-table", failsWith = "a read after the crash")
     void norThatOfACommitWhichMetAnEmptyTable() {
         Node first = cluster.startRemote("a");
         TableFixture.takeOver(first.table());

@@ -384,7 +384,8 @@ public final class Committer {
                             : new Entry.Effect(
                                     revived, joined.marked(), joined.restated(), emptyFiles.countIn(draft.files())),
                     request.sent(),
-                    handedIn(joined.change()));
+                    handedIn(joined.change()),
+                    draft.hasTenure() ? lookForFiles(draft).await().found() : null);
             if (replacements.addsHaveChecksums()) {
                 return draft.features().announcedWithChecksums(List.of(commit));
             }
@@ -481,7 +482,7 @@ public final class Committer {
             if (objection != null) {
                 throw conflict(objection, draft);
             }
-            String absent = lookForFiles(draft).await();
+            String absent = lookForFiles(draft).await().objection();
             if (absent != null) {
                 throw conflict(absent, draft);
             }

@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.log.FilesFound;
 import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
@@ -14,7 +15,6 @@ import dev.ledgerline.core.runtime.StoreWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -49,11 +49,15 @@ final class RequiredFiles {
 
     /** A look that has begun. */
     interface Look {
-        Look NONE = () -> null;
+        Result await();
+    }
 
-        /** Why the change cannot be committed, or null. */
-        @Nullable
-        String await();
+    /**
+     * @param objection why the change cannot be committed, if it cannot
+     * @param found otherwise, which files it is known to have
+     */
+    record Result(@Nullable String objection, @Nullable FilesFound found) {
+        private static final Result EXEMPT = new Result(null, null);
     }
 
     Look begin(CommitRequest request, TableState state) {
@@ -66,26 +70,29 @@ final class RequiredFiles {
         boolean onlyPlaceholders =
                 isStated && change.addCount() > 0 && request.options().sender().sawFiles();
         if (!onlyPlaceholders && (!mayNeedLook(request, state) || (isExempt && !isStated))) {
-            return Look.NONE;
+            boolean isVouchedFor = change.addCount() > 0 && !"false".equals(stated) && !mayNeedLook(request, state);
+            return () -> isVouchedFor ? new Result(null, FilesFound.REAL) : Result.EXEMPT;
         }
         boolean areFew = change.addCount() <= FileSearch.FEW_PATHS;
         Cores cores = areFew && !table.dataFiles().isRemote()
                 ? Cores.inline()
                 : storage.resources().cores();
-        Future<Optional<String>> look = cores.submitBlocking(() -> {
+        Future<Result> look = cores.submitBlocking(() -> {
             if (isStated) {
-                return Optional.ofNullable(anyAbsent(change, size -> !onlyPlaceholders || isPlaceholder(size)));
-            } else if (areFew) {
-                return Optional.ofNullable(lookBeforeSampling(change, state));
+                return resultOf(anyAbsent(change, size -> !onlyPlaceholders || isPlaceholder(size)), FilesFound.ALL);
             }
-            return Optional.ofNullable(lookAfterSampling(change, state));
+            return areFew ? lookBeforeSampling(change, state) : lookAfterSampling(change, state);
         });
         return () -> {
             if (!look.isDone()) {
                 StoreWaits.announce();
             }
-            return Cores.await(look).map(this::objectionTo).orElse(null);
+            return Cores.await(look);
         };
+    }
+
+    private Result resultOf(@Nullable String absent, @Nullable FilesFound found) {
+        return absent == null ? new Result(null, found) : new Result(objectionTo(absent), null);
     }
 
     /** A coordinator has just opened the files of a stock writer. */
@@ -102,12 +109,11 @@ final class RequiredFiles {
 
     /** Whether the change has every file that any sample could make it need. */
     boolean hasAll(Change change, TableState state) {
-        return anyAbsent(change, soughtSizes(state)) == null;
+        return anyAbsent(change, sought(state)::includes) == null;
     }
 
-    private LongPredicate soughtSizes(TableState state) {
-        boolean areAll = !table.dataFiles().isRemote() || "true".equals(statedIn(state));
-        return size -> areAll || !isPlaceholder(size);
+    private FilesFound sought(TableState state) {
+        return !table.dataFiles().isRemote() || "true".equals(statedIn(state)) ? FilesFound.ALL : FilesFound.REAL;
     }
 
     /** For a change whose paths are not known here, such as a restore. */
@@ -122,10 +128,10 @@ final class RequiredFiles {
     }
 
     /** So a commit that has its files pays for no sample. */
-    private @Nullable String lookBeforeSampling(Change change, TableState state) {
+    private Result lookBeforeSampling(Change change, TableState state) {
         try {
             if (hasAll(change, state)) {
-                return null;
+                return new Result(null, sought(state));
             }
         } catch (LedgerlineException e) {
             LOG.debug("Sampling the table, whose folder may be out of reach: {}", e.detail());
@@ -133,7 +139,7 @@ final class RequiredFiles {
         return lookAfterSampling(change, state);
     }
 
-    private @Nullable String lookAfterSampling(Change change, TableState state) {
+    private Result lookAfterSampling(Change change, TableState state) {
         List<LiveSample.File> sample = LiveSample.of(storage, state.files(), LiveSample.USUAL_FILES);
         Set<LiveSample.File> stored = ConcurrentHashMap.newKeySet();
         storage.fetchSideBySide(sample.size(), i -> {
@@ -148,9 +154,13 @@ final class RequiredFiles {
                 sample.stream().filter(file -> !isPlaceholder(file.size())).toList();
         boolean placeholdersDo = areMostly(placeholders, stored);
         boolean othersDo = others.isEmpty() ? placeholdersDo : areMostly(others, stored);
-        return placeholdersDo || othersDo
-                ? anyAbsent(change, soughtSizes(state).and(size -> isPlaceholder(size) ? placeholdersDo : othersDo))
-                : null;
+        if (!placeholdersDo && !othersDo) {
+            return Result.EXEMPT;
+        }
+        FilesFound sought = sought(state);
+        return resultOf(
+                anyAbsent(change, size -> sought.includes(size) && (isPlaceholder(size) ? placeholdersDo : othersDo)),
+                !othersDo ? null : placeholdersDo ? sought : FilesFound.REAL);
     }
 
     private static boolean areMostly(List<LiveSample.File> files, Set<LiveSample.File> stored) {

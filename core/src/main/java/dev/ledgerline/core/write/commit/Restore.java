@@ -214,6 +214,7 @@ final class Restore implements Proposal {
                 request.write().kind(),
                 new Entry.Effect(revived, 0, 0, 0),
                 request.sent(),
+                null,
                 null);
     }
 }
