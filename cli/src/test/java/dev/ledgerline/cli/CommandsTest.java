@@ -352,9 +352,10 @@ class CommandsTest {
         Store store = Stores.open(old.toString());
         Envelope.WITNESS.create(store, Catalog.FOLDER + "_coordinators/0000000000000004", "old:7420");
 
-        assertThat(product.run("upgrade", "--store", old).err()).contains("old:7420", "--force");
-        assertThat(product.output("upgrade", "--store", old, "--force")).startsWith("Switched");
-        assertThat(product.output("upgrade", "--store", old)).contains("already");
+        assertThat(product.run("upgrade", "--store", store.location()).err()).contains("old:7420", "--force");
+        assertThat(product.output("upgrade", "--store", store.location(), "--force"))
+                .startsWith("Switched");
+        assertThat(product.output("upgrade", "--store", store.location())).contains("already");
     }
 
     @Test
