@@ -2,6 +2,7 @@ package dev.ledgerline.s3;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.profiles.ProfileProperty;
@@ -64,12 +66,19 @@ final class S3Clients {
 
     /** Everything but where to connect, and as whom. */
     static S3ClientBuilder builder(Optional<Encryption> encryption) {
-        SdkHttpClient http = Apache5HttpClient.builder()
+        return builder(encryption, InetAddress::getAllByName);
+    }
+
+    static S3ClientBuilder builder(Optional<Encryption> encryption, SpreadingHttpClient.Resolver resolver) {
+        Apache5HttpClient.Builder connections = Apache5HttpClient.builder()
                 .maxConnections(MOST_CONNECTIONS)
                 .connectionTimeout(Duration.ofSeconds(2))
                 .socketTimeout(Duration.ofSeconds(15))
-                .connectionMaxIdleTime(Duration.ofSeconds(5))
-                .build();
+                .connectionMaxIdleTime(Duration.ofSeconds(5));
+        // A proxy chooses the address itself.
+        SdkHttpClient http = ProxyConfiguration.builder().build().host() == null
+                ? new SpreadingHttpClient(connections, resolver)
+                : connections.build();
         return S3Client.builder()
                 .httpClient(http)
                 .putAuthScheme(new ExpiringSignature.Scheme())

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -98,7 +99,11 @@ final class FaultyRelay implements AutoCloseable {
      * slow machine causes no attempt that the script does not know of.
      */
     S3Client newClient() {
-        S3ClientBuilder builder = S3Server.builderFor(endpoint());
+        return newClient(S3Clients.builder(Optional.empty()));
+    }
+
+    S3Client newClient(S3ClientBuilder unconnected) {
+        S3ClientBuilder builder = S3Server.connect(unconnected, endpoint());
         return builder.overrideConfiguration(builder.overrideConfiguration().toBuilder()
                         .scheduledExecutorService(deadlines)
                         .build())

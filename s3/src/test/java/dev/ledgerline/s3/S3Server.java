@@ -110,8 +110,11 @@ public final class S3Server {
     }
 
     static S3ClientBuilder builderFor(URI endpoint) {
-        return S3Clients.builder(Optional.empty())
-                .endpointOverride(endpoint)
+        return connect(S3Clients.builder(Optional.empty()), endpoint);
+    }
+
+    static S3ClientBuilder connect(S3ClientBuilder builder, URI endpoint) {
+        return builder.endpointOverride(endpoint)
                 .forcePathStyle(true)
                 .region(Region.US_EAST_1)
                 .credentialsProvider(
