@@ -15,7 +15,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +59,7 @@ final class Attempts {
     private final long deadlineNanos;
     private long bytes;
     private boolean isFileTransfer;
-    private Runnable beforeEach = () -> {};
-    private Runnable whenThrottled = () -> {};
+    private RequestBudget.Account account = RequestBudget.Account.FREE;
     private int slowDowns;
     private int failures;
     private int timeouts;
@@ -81,10 +79,9 @@ final class Attempts {
         this.deadlineNanos = platform.nanoTime() + IoClass.current().deadline().toNanos();
     }
 
-    /** For a write. Each attempt waits until the keys that it deletes are affordable, and throttling cuts the budget. */
-    Attempts within(DeleteBudget budget, IntSupplier deletedKeys) {
-        beforeEach = () -> budget.await(deletedKeys.getAsInt());
-        whenThrottled = budget::throttled;
+    /** Each attempt waits until it is affordable, and throttling cuts the budget. */
+    Attempts within(RequestBudget.Account budget) {
+        account = budget;
         return this;
     }
 
@@ -120,7 +117,7 @@ final class Attempts {
             @Nullable ToLongFunction<AwsRequestOverrideConfiguration> question) {
         ToLongFunction<AwsRequestOverrideConfiguration> unasked = question;
         while (true) {
-            beforeEach.run();
+            awaitBudget();
             ToLongFunction<AwsRequestOverrideConfiguration> due = timeouts > 0 ? unasked : null;
             long carried = due == null ? bytes : 0;
             Duration timeout = Duration.ofMillis((FIRST_TIMEOUT_MILLIS + carried / BYTES_PER_MILLI) << timeouts);
@@ -131,7 +128,9 @@ final class Attempts {
                         .apiCallAttemptTimeout(timeout)
                         .build();
                 if (due == null) {
-                    return request.apply(settings);
+                    T answer = request.apply(settings);
+                    account.answered(false);
+                    return answer;
                 }
                 bytes = Math.max(bytes, due.applyAsLong(settings)) * (isFileTransfer ? FILE_TRANSFERS.get() : 1);
                 unasked = null;
@@ -144,6 +143,14 @@ final class Attempts {
                     TURNS_TO_REPEAT.release();
                 }
             }
+        }
+    }
+
+    private void awaitBudget() {
+        try (Trace.Span unused = Trace.enter(Phase.STORE)) {
+            account.await(Duration.ofNanos(Math.max(0, deadlineNanos - platform.nanoTime())));
+        } catch (LedgerlineException interrupted) {
+            throw StoreException.failed(action, location, interrupted);
         }
     }
 
@@ -209,7 +216,7 @@ final class Attempts {
         }
         boolean isThrottled = isThrottling(failure);
         if (isThrottled) {
-            whenThrottled.run();
+            account.answered(true);
         }
         if (isSlowDown(failure)) {
             slowDowns++;

@@ -83,14 +83,18 @@ final class Bucket {
     private final S3Client client;
     private final String name;
     private final StagedPut staged;
-    private final DeleteBudget deleteBudget;
+    private final RequestBudget budget;
     private volatile boolean hasGivenVersion;
 
     /** Set once, so that no write takes a way which the check of the store, that makes the first writes, has not tried. */
     private final AtomicReference<@Nullable ServerKind> server = new AtomicReference<>();
 
     Bucket(S3Client client, String name, Platform platform) {
-        this.deleteBudget = new DeleteBudget(platform);
+        this(client, name, new RequestBudget(platform));
+    }
+
+    Bucket(S3Client client, String name, RequestBudget budget) {
+        this.budget = budget;
         this.client = client;
         this.timer = client.serviceClientConfiguration()
                 .overrideConfiguration()
@@ -141,7 +145,7 @@ final class Bucket {
         if (keys.isEmpty() || (server.get() != null && !isMinio())) {
             return null;
         }
-        deleteBudget.await(isMinio() ? keys.size() : 0);
+        budget.deletes().await(isMinio() ? keys.size() : 0);
         String key = keys.get(0);
         SdkHttpResponse reply = anyReply(key.substring(0, key.lastIndexOf('/') + 1));
         OptionalLong now = dateOf(reply);
@@ -189,7 +193,7 @@ final class Bucket {
     void put(String key, long length, Supplier<InputStream> content) {
         String md5 = md5Of(key, content);
         noteVersionIn(new Attempts("write", location(key), length)
-                .within(deleteBudget, () -> 0)
+                .within(budget.forWrite(() -> 0))
                 .run(timeout -> client.putObject(
                         put -> put.bucket(name).key(key).contentMD5(md5).overrideConfiguration(timeout),
                         bodyOf(length, content))));
@@ -206,8 +210,12 @@ final class Bucket {
         }
     }
 
+    private Attempts reading(String action, String key, long bytes) {
+        return new Attempts(action, location(key), bytes).within(budget.forRead());
+    }
+
     private Attempts creating(String key, long length) {
-        return new Attempts("create", location(key), length).within(deleteBudget, () -> 0);
+        return new Attempts("create", location(key), length).within(budget.forWrite(() -> 0));
     }
 
     private boolean putIfAbsent(
@@ -263,13 +271,13 @@ final class Bucket {
 
     /** Empty if there is no such object. */
     <T> Optional<T> get(String key, long expectedBytes, Body.Reader<T> reader) {
-        return new Attempts("read", location(key), expectedBytes)
+        return reading("read", key, expectedBytes)
                 .run(wholeRead(key, reader), timeout -> likelySize(key, timeout));
     }
 
     /** Like {@link #get}, for one of many data files that may share a slow link. */
     <T> Optional<T> getFile(String key, long expectedBytes, Body.Reader<T> reader) {
-        return new Attempts("read", location(key), expectedBytes)
+        return reading("read", key, expectedBytes)
                 .transferFile(wholeRead(key, reader), timeout -> likelySize(key, timeout));
     }
 
@@ -285,7 +293,7 @@ final class Bucket {
     <T> T getRange(String key, long offset, long length, Body.Reader<T> reader) {
         Wanted request = new Wanted(key, "bytes=" + offset + "-" + (offset + length - 1));
         try {
-            return new Attempts("read", location(key), length)
+            return reading("read", key, length)
                     .run(read(request, (reply, stream) -> reader.read(Body.range(reply, stream, offset, length))))
                     .orElseThrow(() -> CorruptException.missing(key));
         } catch (StoreException failure) {
@@ -325,7 +333,7 @@ final class Bucket {
                         .encodingType(EncodingType.URL)
                         .overrideConfiguration(timeout)
                         .applyMutation(details)));
-        return new Attempts("list", location(prefix), (long) keys * BYTES_PER_KEY)
+        return reading("list", prefix, (long) keys * BYTES_PER_KEY)
                 .run(
                         timeout -> page.apply(keys, timeout),
                         timeout -> page.apply(1, timeout).contents().size());
@@ -347,7 +355,7 @@ final class Bucket {
 
     /** The versions and delete markers after a key, or after one version of it. */
     ListObjectVersionsResponse listVersions(String prefix, String afterKey, @Nullable String afterId, int count) {
-        return new Attempts("list", location(prefix), (long) count * BYTES_PER_KEY).run(timeout -> {
+        return reading("list", prefix, (long) count * BYTES_PER_KEY).run(timeout -> {
             ListObjectVersionsResponse page = client.listObjectVersions(list -> list.bucket(name)
                     .prefix(prefix)
                     .keyMarker(afterKey.isEmpty() ? null : afterKey)
@@ -367,7 +375,7 @@ final class Bucket {
     }
 
     Deleted delete(ObjectIdentifier object, @Nullable ExpiringSignature signature) {
-        Attempts attempts = new Attempts("delete", location(object.key()), 0).within(deleteBudget, () -> 1);
+        Attempts attempts = new Attempts("delete", location(object.key()), 0).within(budget.forWrite(() -> 1));
         return attempts.run(timeout -> {
             try {
                 Boolean marked = client.deleteObject(delete -> delete.bucket(name)
@@ -396,7 +404,7 @@ final class Bucket {
         BatchDelete batch = new BatchDelete(objects, signature != null);
         // Deleting takes a server far longer than sending the keys does.
         Attempts attempts = new Attempts("delete from", location(), 10L * objects.size() * BYTES_PER_KEY)
-                .within(deleteBudget, () -> signature == null ? batch.keysLeft() : 0);
+                .within(budget.forWrite(() -> signature == null ? batch.keysLeft() : 0));
         return attempts.run(timeout -> batch.attempt(left -> client.deleteObjects(delete -> delete.bucket(name)
                 .delete(what -> what.objects(left))
                 .overrideConfiguration(signature == null ? timeout : signature.addTo(timeout)))));
@@ -458,7 +466,7 @@ final class Bucket {
     }
 
     private Optional<HeadObjectResponse> head(String key) {
-        return new Attempts("read", location(key), 0).run(timeout -> {
+        return reading("read", key, 0).run(timeout -> {
             try {
                 return Optional.of(
                         client.headObject(head -> head.bucket(name).key(key).overrideConfiguration(timeout)));

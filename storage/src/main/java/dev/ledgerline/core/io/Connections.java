@@ -33,6 +33,7 @@ final class Connections {
     private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();
     private static final long OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SHORTAGE_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long THROTTLING_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The calls of one table. It is kept while any is in flight or waiting. */
     private static final class Share {
@@ -99,6 +100,10 @@ final class Connections {
             return await();
         }
 
+        void throttled() {
+            throttledUntilNanos = platform.nanoTime() + THROTTLING_NANOS;
+        }
+
         private boolean await() {
             if (granted.tryAcquire()) {
                 return true;
@@ -137,17 +142,23 @@ final class Connections {
     private long unansweredSinceNanos;
     private long outageUntilNanos;
     private volatile long shortUntilNanos;
+    private volatile long throttledUntilNanos;
 
     Connections(Platform platform, int most) {
         this.platform = platform;
         this.most = most;
         this.shortUntilNanos = platform.nanoTime();
         this.outageUntilNanos = platform.nanoTime();
+        this.throttledUntilNanos = shortUntilNanos;
     }
 
-    /** Whether a call of a log has had to queue in the last few seconds. */
+    /** Whether a call of a log has had to queue in the last few seconds, or any has been throttled. */
     boolean wereShortLately() {
-        return platform.nanoTime() - shortUntilNanos < 0;
+        return platform.nanoTime() - shortUntilNanos < 0 || wereThrottledLately();
+    }
+
+    private boolean wereThrottledLately() {
+        return platform.nanoTime() - throttledUntilNanos < 0;
     }
 
     int most() {
@@ -169,7 +180,7 @@ final class Connections {
 
     /** For a second copy of a call, which stays out of the top of the range. Returns null instead of waiting. */
     synchronized @Nullable Place tryTake(String table, IoClass ioClass) {
-        if (inFlight >= most * 6 / 8) {
+        if (inFlight >= most * 6 / 8 || wereThrottledLately()) {
             return null;
         }
         Place place = ask(table, ioClass);

@@ -176,6 +176,14 @@ public final class IoScheduler {
         return place == null || place.requeueIfSilent();
     }
 
+    /** For a call to a store that throttles this process. For a while, calls are {@linkplain #isScarce scarce} and none is hedged. */
+    public static void noteThrottling() {
+        Connections.Place place = CURRENT.get();
+        if (place != null) {
+            place.throttled();
+        }
+    }
+
     private static <T> T inPlace(Connections.Place place, Supplier<T> call) {
         CURRENT.set(place);
         try {
@@ -206,7 +214,7 @@ public final class IoScheduler {
         return connections.most();
     }
 
-    /** Whether calls have lately had to queue, or the process is a small one, in which each costs much time. Takes no lock. */
+    /** Whether calls have lately had to queue or been throttled, or the process is a small one, in which each costs much time. Takes no lock. */
     public boolean isScarce() {
         return mostCalls() < MOST_CALLS || connections.wereShortLately();
     }
