@@ -189,7 +189,10 @@ final class Addresses {
             return;
         }
         Address another = best();
-        if (another != null && !another.isDoubted() && another.waiting.isEmpty() && another.probedTick < address.doubtedTick) {
+        if (another != null
+                && !another.isDoubted()
+                && another.waiting.isEmpty()
+                && another.probedTick < address.doubtedTick) {
             probe(another, due);
         }
     }

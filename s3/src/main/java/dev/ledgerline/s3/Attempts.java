@@ -59,7 +59,7 @@ final class Attempts {
     private final long deadlineNanos;
     private long bytes;
     private boolean isFileTransfer;
-    private RequestBudget.Account account = RequestBudget.Account.FREE;
+    private RequestBudget.@Nullable Account account;
     private int slowDowns;
     private int failures;
     private int timeouts;
@@ -129,7 +129,7 @@ final class Attempts {
                         .build();
                 if (due == null) {
                     T answer = request.apply(settings);
-                    account.answered(false);
+                    noteAnswer(false);
                     return answer;
                 }
                 bytes = Math.max(bytes, due.applyAsLong(settings)) * (isFileTransfer ? FILE_TRANSFERS.get() : 1);
@@ -146,7 +146,16 @@ final class Attempts {
         }
     }
 
+    private void noteAnswer(boolean isThrottled) {
+        if (account != null) {
+            account.answered(isThrottled);
+        }
+    }
+
     private void awaitBudget() {
+        if (account == null) {
+            return;
+        }
         try (Trace.Span unused = Trace.enter(Phase.STORE)) {
             account.await(Duration.ofNanos(Math.max(0, deadlineNanos - platform.nanoTime())));
         } catch (LedgerlineException interrupted) {
@@ -216,7 +225,7 @@ final class Attempts {
         }
         boolean isThrottled = isThrottling(failure);
         if (isThrottled) {
-            account.answered(true);
+            noteAnswer(true);
         }
         if (isSlowDown(failure)) {
             slowDowns++;

@@ -271,8 +271,7 @@ final class Bucket {
 
     /** Empty if there is no such object. */
     <T> Optional<T> get(String key, long expectedBytes, Body.Reader<T> reader) {
-        return reading("read", key, expectedBytes)
-                .run(wholeRead(key, reader), timeout -> likelySize(key, timeout));
+        return reading("read", key, expectedBytes).run(wholeRead(key, reader), timeout -> likelySize(key, timeout));
     }
 
     /** Like {@link #get}, for one of many data files that may share a slow link. */

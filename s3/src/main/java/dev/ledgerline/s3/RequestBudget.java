@@ -7,22 +7,37 @@ import java.util.function.IntSupplier;
 
 /**
  * What a process may ask of one bucket. S3 limits reads and writes apart, so each has its own {@link Pace}. Writes give way
- * last: none waits for a read, deletes slow down first, and the log's are counted but never held back. Thread-safe.
+ * last: none waits for a read, and deletes slow down first. Thread-safe.
  */
 final class RequestBudget {
     /** How one request's attempts draw on the budget. */
-    interface Account {
-        Account FREE = new Account() {
-            @Override
-            public void await(Duration patience) {}
+    final class Account {
+        private final Pace pace;
+        private final IntSupplier deletedKeys;
+        private boolean hasWaited;
 
-            @Override
-            public void answered(boolean isThrottled) {}
-        };
+        private Account(Pace pace, IntSupplier deletedKeys) {
+            this.pace = pace;
+            this.deletedKeys = deletedKeys;
+        }
 
-        void await(Duration patience);
+        /** Only a first attempt queues. Later requests may be waiting for this one, as slots do. */
+        void await(Duration patience) {
+            deletes.await(deletedKeys.getAsInt());
+            if (hasWaited) {
+                pace.charge();
+            } else {
+                pace.await(IoClass.current(), patience);
+            }
+            hasWaited = true;
+        }
 
-        void answered(boolean isThrottled);
+        void answered(boolean isThrottled) {
+            pace.answered(isThrottled);
+            if (isThrottled && pace == writes) {
+                deletes.throttled();
+            }
+        }
     }
 
     private final Pace reads;
@@ -40,39 +55,11 @@ final class RequestBudget {
     }
 
     Account forRead() {
-        return new Account() {
-            @Override
-            public void await(Duration patience) {
-                reads.await(IoClass.current(), patience);
-            }
-
-            @Override
-            public void answered(boolean isThrottled) {
-                reads.answered(isThrottled);
-            }
-        };
+        return new Account(reads, () -> 0);
     }
 
     /** @param deletedKeys how many the next attempt has to pay for */
     Account forWrite(IntSupplier deletedKeys) {
-        return new Account() {
-            @Override
-            public void await(Duration patience) {
-                deletes.await(deletedKeys.getAsInt());
-                if (IoClass.current() == IoClass.LOG) {
-                    writes.charge();
-                } else {
-                    writes.await(IoClass.current(), patience);
-                }
-            }
-
-            @Override
-            public void answered(boolean isThrottled) {
-                writes.answered(isThrottled);
-                if (isThrottled) {
-                    deletes.throttled();
-                }
-            }
-        };
+        return new Account(writes, deletedKeys);
     }
 }

@@ -40,7 +40,8 @@ public final class S3StoreProvider implements StoreProvider {
             throw LedgerlineException.badRequest("'" + bucket
                     + "' is a directory bucket, which does not list objects in order. Use a general purpose bucket.");
         }
-        RequestBudget budget = BUDGETS.get(client).computeIfAbsent(bucket, name -> new RequestBudget(Platform.system()));
+        RequestBudget budget =
+                BUDGETS.get(client).computeIfAbsent(bucket, name -> new RequestBudget(Platform.system()));
         Store whole = new S3Store(new Bucket(client, bucket, budget));
         String prefix = parts.group(2);
         return prefix == null || prefix.isEmpty() ? whole : whole.under(prefix);

@@ -60,7 +60,8 @@ final class SpreadingHttpClient implements SdkHttpClient {
     private final Resolver resolver;
 
     SpreadingHttpClient(Apache5HttpClient.Builder settings, Resolver resolver) {
-        this.http = settings.httpRoutePlanner((target, context) -> routeTo(target)).build();
+        this.http =
+                settings.httpRoutePlanner((target, context) -> routeTo(target)).build();
         this.resolver = resolver;
     }
 
@@ -68,7 +69,8 @@ final class SpreadingHttpClient implements SdkHttpClient {
     private static HttpRoute routeTo(HttpHost target) {
         String scheme = target.getSchemeName();
         int port = DefaultSchemePortResolver.INSTANCE.resolve(target);
-        return new HttpRoute(new HttpHost(scheme, CHOSEN.get(), target.getHostName(), port), null, scheme.equals("https"));
+        return new HttpRoute(
+                new HttpHost(scheme, CHOSEN.get(), target.getHostName(), port), null, scheme.equals("https"));
     }
 
     @Override
@@ -174,7 +176,9 @@ final class SpreadingHttpClient implements SdkHttpClient {
                     }
                     HttpExecuteResponse reply = callAt(ip, probe);
                     addresses.heardFrom(ip);
-                    reply.responseBody().orElseGet(AbortableInputStream::createEmpty).close();
+                    reply.responseBody()
+                            .orElseGet(AbortableInputStream::createEmpty)
+                            .close();
                 } catch (IOException | RuntimeException unanswered) {
                     LOG.debug("{} did not answer a probe: {}", ip, unanswered.toString());
                 } finally {

@@ -3,10 +3,11 @@ package dev.ledgerline.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.io.IoScheduler;
-import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.ManualClock;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -20,37 +21,40 @@ class RequestBudgetTest {
 
     @Test
     void readsSettleNearWhatTheStoreAllowsAndRecoverOnceItAllowsMore() {
-        send(budget.forRead(), 20, () -> admits(200));
+        send(budget::forRead, 20, () -> admits(200));
         assertThat(accepted).isGreaterThan(20 * 180);
         assertThat(refused).isLessThan(accepted / 8);
 
-        send(budget.forRead(), 5, () -> true);
-        send(budget.forRead(), 1, () -> true);
+        send(budget::forRead, 5, () -> true);
+        send(budget::forRead, 1, () -> true);
         assertThat(accepted).isEqualTo(1000);
     }
 
     @Test
     void strayRefusalsSlowNobody() {
-        send(budget.forRead(), 10, () -> (accepted + refused) % 100 != 0);
+        send(budget::forRead, 10, () -> (accepted + refused) % 100 != 0);
 
         assertThat(accepted + refused).isEqualTo(10_000);
     }
 
     @Test
     void noWriteWaitsForReads() {
-        send(budget.forRead(), 5, () -> admits(50));
+        send(budget::forRead, 5, () -> admits(50));
 
-        send(budget.forWrite(() -> 0), 1, () -> true);
+        send(() -> budget.forWrite(() -> 0), 1, () -> true);
         assertThat(accepted).isEqualTo(1000);
     }
 
     @Test
-    void ofWritesOnlyTheLogsAreNotHeldBack() {
-        send(budget.forWrite(() -> 0), 5, () -> admits(50));
+    void writesArePacedByTheirOwnRefusalsAndARepeatDoesNotQueueAgain() {
+        send(() -> budget.forWrite(() -> 0), 5, () -> admits(50));
         assertThat(accepted + refused).isLessThan(1000);
 
-        IoClass.LOG.run(() -> send(budget.forWrite(() -> 0), 1, () -> admits(50)));
-        assertThat(accepted + refused).isEqualTo(1000);
+        RequestBudget.Account repeated = budget.forWrite(() -> 0);
+        repeated.await(Duration.ofSeconds(1));
+        long startMillis = clock.nowMillis();
+        IntStream.range(0, 10).forEach(attempt -> repeated.await(Duration.ofSeconds(1)));
+        assertThat(clock.nowMillis()).isEqualTo(startMillis);
     }
 
     @Test
@@ -58,20 +62,24 @@ class RequestBudgetTest {
         IoScheduler scheduler = new IoScheduler(clock);
         Attempts attempts = new Attempts("read", "s3://bucket/key", 0, clock).within(budget.forRead());
 
-        scheduler.once("table", 0, () -> attempts.run(settings -> {
-            if (refused++ < 5) {
-                throw S3Exception.builder().statusCode(503).build();
-            }
-            return true;
-        }));
+        scheduler.once(
+                "table",
+                0,
+                () -> attempts.run(settings -> {
+                    if (refused++ < 5) {
+                        throw S3Exception.builder().statusCode(503).build();
+                    }
+                    return true;
+                }));
 
         assertThat(scheduler.isScarce()).isTrue();
     }
 
-    private void send(RequestBudget.Account account, int seconds, BooleanSupplier store) {
+    private void send(Supplier<RequestBudget.Account> requests, int seconds, BooleanSupplier store) {
         accepted = 0;
         refused = 0;
         for (long endMillis = clock.nowMillis() + 1000L * seconds; clock.nowMillis() < endMillis; ) {
+            RequestBudget.Account account = requests.get();
             account.await(Duration.ofSeconds(1));
             boolean isAccepted = store.getAsBoolean();
             accepted += isAccepted ? 1 : 0;
