@@ -235,6 +235,7 @@ public final class Catalog {
             } catch (StoreException e) {
                 LOG.debug("The audit of {} will copy its record: {}", name, e.detail());
             }
+            RecordLabel.leave(root, winner);
             return winner;
         });
     }

@@ -61,6 +61,7 @@ public final class Ledger implements AutoCloseable {
     private final NameChanges names;
     private final Migration migration;
     private final TableFinder finder;
+    private final TableListing listing;
     private final UpkeepSchedule schedule;
     private final Discovery discovery;
     private final Spreading spreading;
@@ -95,6 +96,8 @@ public final class Ledger implements AutoCloseable {
                         probe,
                         () -> maxTailBytes(binding.name())));
         this.finder = new TableFinder(root, resources, catalog, tables);
+        this.listing = new TableListing(
+                root, resources, catalog, finder, () -> !peers.self().isEmpty());
         this.names = new NameChanges(root, resources, catalog, tables, finder);
         this.migration = new Migration(catalog, finder, names, resources.platform());
         TableShares shares = new TableShares(members, peers);
@@ -216,12 +219,12 @@ public final class Ledger implements AutoCloseable {
 
     /** The names of the tables, in order. */
     public List<String> tables() {
-        return finder.names(name -> true);
+        return listing.all();
     }
 
     /** Those that have this name in any letter case. No other table's trouble holds it up. */
     public List<String> tablesNamed(String name) {
-        return finder.names(name::equalsIgnoreCase);
+        return listing.only(name::equalsIgnoreCase);
     }
 
     /** The newest version of the table with this name and id, unless it has been dropped. Keeps no table in memory. */

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
@@ -16,13 +15,8 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,27 +115,6 @@ final class TableFinder {
         return new UnnamedLogs(root, resources);
     }
 
-    /** The wanted names that tables have, in order. It reads no other table. */
-    List<String> names(Predicate<String> wanted) {
-        Set<String> named = new TreeSet<>(catalog.names());
-        root.folders("").stream()
-                .filter(folder -> Catalog.isName(folder) && wanted.test(folder) && !named.contains(folder))
-                .filter(this::migrateLate)
-                .forEach(named::add);
-        List<String> folders = named.stream().filter(wanted).toList();
-        boolean[] exist = new boolean[folders.size()];
-        AtomicInteger next = new AtomicInteger();
-        resources.cores().forEachBlocking(Math.min(READ_AT_ONCE, exist.length), reader -> {
-            for (int i = next.getAndIncrement(); i < exist.length; i = next.getAndIncrement()) {
-                exist[i] = exists(folders.get(i));
-            }
-        });
-        return IntStream.range(0, exist.length)
-                .filter(i -> exist[i])
-                .mapToObj(folders::get)
-                .toList();
-    }
-
     /** As of the end of the log. It opens no table, so that asking after many closes none that is in use. */
     Summary summarize(String name) {
         return examine(name, Summary.NONE, open -> Summary.of(endOfOpen(open)), this::summarizeClosed);
@@ -217,20 +190,6 @@ final class TableFinder {
             resources.cores().forEachBlocking(names.size(), i -> summarize(names.get(i)));
         } catch (LedgerlineException e) {
             LOG.debug("The tables are read later: {}", e.detail());
-        }
-    }
-
-    /** A table that cannot be read counts, so that it cannot hide the others. Its own calls report the cause. */
-    private boolean exists(String name) {
-        try {
-            CatalogRecord record = catalog.newest(name);
-            // A drop takes effect for all with its record, but one of format 1 or 2 has none.
-            return record != null && record.placement() != null && (!record.isInPlace() || summarize(name).id != null);
-        } catch (LedgerlineException e) {
-            if (e.code() == ErrorCode.BUSY) {
-                throw e;
-            }
-            return true;
         }
     }
 }

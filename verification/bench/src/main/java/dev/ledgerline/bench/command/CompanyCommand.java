@@ -72,7 +72,8 @@ final class CompanyCommand extends LocalBenchmark {
     @Override
     int run(Workspace workspace, ClusterSettings settings) {
         if (workspace.relayedStore().isEmpty() && workspace.store().contains("://")) {
-            throw LedgerlineException.badRequest("This benchmark needs a directory, or --profile distant or narrow.");
+            throw LedgerlineException.badRequest(
+                    "This benchmark needs a directory, or --profile distant, amazon or narrow.");
         }
         return exitCode(company().run(workspace, settings, load.settings(), output, out()));
     }

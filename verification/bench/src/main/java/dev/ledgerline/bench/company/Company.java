@@ -1,5 +1,8 @@
 package dev.ledgerline.bench.company;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.Json;
 import dev.ledgerline.bench.Lines;
 import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.Latencies;
@@ -12,6 +15,7 @@ import dev.ledgerline.bench.rig.Fault;
 import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.client.LedgerlineClient;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +27,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +42,8 @@ public record Company(
     private static final int READERS = 16;
     private static final int CLIENTS = 30;
     private static final int PROBLEMS_SHOWN = 10;
+    private static final String LISTING = "/v1/tables";
+    private static final String ICEBERG_LISTING = "/iceberg/v1/namespaces/default/tables";
 
     /** Returns whether every request was answered, and rightly. */
     public boolean run(
@@ -48,7 +55,8 @@ public record Company(
         try (Cluster cluster = new Cluster(workspace, settings);
                 Threads beside = new Threads("company")) {
             Future<?> cleaned = beside.run(() -> upkeep.follow(cluster, upkeepWithin));
-            List<String> problems = new ArrayList<>(measureIdle(workspace, cluster, out));
+            List<String> problems = new ArrayList<>(measureListings(workspace, cluster, out));
+            problems.addAll(measureIdle(workspace, cluster, out));
             List<LedgerlineClient> clients = Stream.generate(() -> LedgerlineClient.connect(cluster.urls()))
                     .limit(CLIENTS)
                     .toList();
@@ -88,6 +96,42 @@ public record Company(
             } finally {
                 clients.forEach(LedgerlineClient::close);
             }
+        }
+    }
+
+    /** Lists the tables at one coordinator, first through each API and then again. Returns the wrong answers. */
+    private List<String> measureListings(Workspace workspace, Cluster cluster, PrintWriter out) {
+        List<String> expected = Stream.concat(
+                        Stream.of(workspace.table()),
+                        IntStream.range(0, tables.count()).mapToObj(OtherTables::name))
+                .sorted()
+                .toList();
+        List<String> problems = new ArrayList<>();
+        for (String path : List.of(LISTING, ICEBERG_LISTING, LISTING, ICEBERG_LISTING)) {
+            long startNanos = System.nanoTime();
+            String reply = ClusterMember.allOf(cluster).get(0).get(path);
+            Lines.print(
+                    out,
+                    "Listing %,d tables at %s: %.2f s",
+                    expected.size(),
+                    path,
+                    (System.nanoTime() - startNanos) / 1e9);
+            List<String> listed = namesIn(reply);
+            if (!expected.equals(listed)) {
+                problems.add(path + " does not list the right tables");
+            }
+        }
+        return problems;
+    }
+
+    private static List<String> namesIn(String listing) {
+        try {
+            JsonNode body = Json.mapper().readTree(listing);
+            List<String> names = new ArrayList<>(body.path("identifiers").findValuesAsText("name"));
+            body.path("tables").forEach(name -> names.add(name.asText()));
+            return names;
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
