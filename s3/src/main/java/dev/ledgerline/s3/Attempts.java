@@ -27,7 +27,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /**
  * The attempts at one request. The first deadline is short, because a stalled request is far more often one bad
  * connection than a slow store, and a takeover has three seconds in all. Each timeout doubles it. A store that
- * asks to slow down is working, and is asked less and less often until the deadline of the call's {@link IoClass}.
+ * asks to slow down is working, and is asked at its {@link Pace} until the deadline of the call's {@link IoClass}.
  */
 final class Attempts {
     private static final long FIRST_TIMEOUT_MILLIS = 750;
@@ -241,7 +241,8 @@ final class Attempts {
                 || (isThrottled && platform.nanoTime() - deadlineNanos >= 0)) {
             throw Refusals.explain(action, location, failure);
         }
-        if (isThrottled || (!timedOut && failures > 1)) {
+        // Under a pace, backing off would only give this request's place to later ones.
+        if (isThrottled ? account == null || !account.isPaced() : !timedOut && failures > 1) {
             backOff(failure, isThrottled ? throttled : failures - 1);
         }
     }

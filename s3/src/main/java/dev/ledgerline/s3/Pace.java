@@ -24,10 +24,10 @@ final class Pace {
     private static final double CUT_TO_SHARE = 0.9;
 
     /** What each window without refusals adds to the share by which the limit grows. */
-    private static final double ACCELERATION = 0.02;
+    private static final double ACCELERATION = 0.006;
 
     /** Evens out the limits of processes that share a bucket. */
-    private static final double GROWTH_PER_WINDOW = 1;
+    private static final double GROWTH_PER_WINDOW = 0.25;
 
     private static final long LIFTED_AFTER_NANOS = 3_000_000_000L;
 
@@ -59,21 +59,30 @@ final class Pace {
 
     /** Waits for a place. After {@code patience} the request goes without, and the store decides. */
     void await(IoClass ioClass, Duration patience) {
-        Semaphore turn = perSecond == NO_LIMIT ? null : turns.get(ioClass);
+        Semaphore turn = isLimited() ? turns.get(ioClass) : null;
         if (turn != null && platform.acquire(turn, patience)) {
             try {
-                long waitNanos = charge();
-                if (waitNanos > 0) {
-                    platform.sleep(Duration.ofNanos(waitNanos));
-                }
+                awaitNextPlace();
             } finally {
                 turn.release();
             }
         }
     }
 
+    /** Goes ahead of all who wait for a turn. */
+    void awaitNextPlace() {
+        long waitNanos = isLimited() ? charge() : 0;
+        if (waitNanos > 0) {
+            platform.sleep(Duration.ofNanos(waitNanos));
+        }
+    }
+
+    boolean isLimited() {
+        return perSecond != NO_LIMIT;
+    }
+
     /** Takes the next place, and returns how many nanoseconds ahead it lies. */
-    synchronized long charge() {
+    private synchronized long charge() {
         long now = platform.nanoTime();
         long aheadNanos = Math.min(Math.max(-BURST_NANOS, paidUpNanos - now), LIFTED_AFTER_NANOS);
         paidUpNanos = now + aheadNanos + (long) (1e9 / perSecond);
@@ -89,7 +98,7 @@ final class Pace {
             accepted = 0;
             refused = 0;
         }
-        if (perSecond != NO_LIMIT) {
+        if (isLimited()) {
             IoScheduler.noteThrottling();
         }
         refused += isRefused ? 1 : 0;
@@ -100,7 +109,7 @@ final class Pace {
         boolean isStale = nowNanos - windowNanos > LIFTED_AFTER_NANOS;
         if (!isStale && refused >= LEAST_REFUSALS && refused >= LEAST_REFUSED_SHARE * (accepted + refused)) {
             double taken = Math.min(perSecond, accepted * 1e9 / WINDOW_NANOS);
-            double least = Math.max(LEAST_PER_SECOND, perSecond == NO_LIMIT ? 0 : perSecond / 2);
+            double least = Math.max(LEAST_PER_SECOND, isLimited() ? perSecond / 2 : 0);
             perSecond = Math.max(least, taken * CUT_TO_SHARE);
             neededNanos = nowNanos;
             calmWindows = 0;

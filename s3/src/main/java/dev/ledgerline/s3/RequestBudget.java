@@ -25,11 +25,15 @@ final class RequestBudget {
         void await(Duration patience) {
             deletes.await(deletedKeys.getAsInt());
             if (hasWaited) {
-                pace.charge();
+                pace.awaitNextPlace();
             } else {
                 pace.await(IoClass.current(), patience);
             }
             hasWaited = true;
+        }
+
+        boolean isPaced() {
+            return pace.isLimited();
         }
 
         void answered(boolean isThrottled) {

@@ -7,7 +7,6 @@ import dev.ledgerline.core.runtime.ManualClock;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -25,7 +24,7 @@ class RequestBudgetTest {
         assertThat(accepted).isGreaterThan(20 * 180);
         assertThat(refused).isLessThan(accepted / 8);
 
-        send(budget::forRead, 5, () -> true);
+        send(budget::forRead, 8, () -> true);
         send(budget::forRead, 1, () -> true);
         assertThat(accepted).isEqualTo(1000);
     }
@@ -46,15 +45,15 @@ class RequestBudgetTest {
     }
 
     @Test
-    void writesArePacedByTheirOwnRefusalsAndARepeatDoesNotQueueAgain() {
+    void aRefusedWriteIsRepeatedAtThePaceAndFallsNoFurtherBehind() {
         send(() -> budget.forWrite(() -> 0), 5, () -> admits(50));
         assertThat(accepted + refused).isLessThan(1000);
-
-        RequestBudget.Account repeated = budget.forWrite(() -> 0);
-        repeated.await(Duration.ofSeconds(1));
+        refused = 0;
         long startMillis = clock.nowMillis();
-        IntStream.range(0, 10).forEach(attempt -> repeated.await(Duration.ofSeconds(1)));
-        assertThat(clock.nowMillis()).isEqualTo(startMillis);
+
+        new Attempts("write", "s3://bucket/slot", 0, clock).within(budget.forWrite(() -> 0)).run(settings -> refuse(12));
+
+        assertThat(clock.nowMillis() - startMillis).isBetween(100L, 1000L);
     }
 
     @Test
@@ -65,14 +64,16 @@ class RequestBudgetTest {
         scheduler.once(
                 "table",
                 0,
-                () -> attempts.run(settings -> {
-                    if (refused++ < 5) {
-                        throw S3Exception.builder().statusCode(503).build();
-                    }
-                    return true;
-                }));
+                () -> attempts.run(settings -> refuse(5)));
 
         assertThat(scheduler.isScarce()).isTrue();
+    }
+
+    private boolean refuse(int times) {
+        if (refused++ < times) {
+            throw S3Exception.builder().statusCode(503).build();
+        }
+        return true;
     }
 
     private void send(Supplier<RequestBudget.Account> requests, int seconds, BooleanSupplier store) {
