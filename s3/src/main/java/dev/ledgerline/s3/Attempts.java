@@ -241,7 +241,6 @@ final class Attempts {
                 || (isThrottled && platform.nanoTime() - deadlineNanos >= 0)) {
             throw Refusals.explain(action, location, failure);
         }
-        // Under a pace, backing off would only give this request's place to later ones.
         if (isThrottled ? account == null || !account.isPaced() : !timedOut && failures > 1) {
             backOff(failure, isThrottled ? throttled : failures - 1);
         }

@@ -15,6 +15,7 @@ final class RequestBudget {
         private final Pace pace;
         private final IntSupplier deletedKeys;
         private boolean hasWaited;
+        private int refusals;
 
         private Account(Pace pace, IntSupplier deletedKeys) {
             this.pace = pace;
@@ -32,17 +33,23 @@ final class RequestBudget {
             hasWaited = true;
         }
 
+        /** Whether the pace takes the place of backing off, which would only give this request's turn to later ones. */
         boolean isPaced() {
-            return pace.isLimited();
+            return pace.isLimited() && refusals <= MOST_PACED_REPEATS;
         }
 
         void answered(boolean isThrottled) {
-            pace.answered(isThrottled);
+            // A server may answer so about one object for good, as MinIO does if it is damaged. That is no limit on the rest.
+            if (!isThrottled || refusals++ == 0) {
+                pace.answered(isThrottled);
+            }
             if (isThrottled && pace == writes) {
                 deletes.throttled();
             }
         }
     }
+
+    private static final int MOST_PACED_REPEATS = 16;
 
     private final Pace reads;
     private final Pace writes;

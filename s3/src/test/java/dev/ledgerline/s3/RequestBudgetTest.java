@@ -57,16 +57,25 @@ class RequestBudgetTest {
     }
 
     @Test
-    void aRequestsAttemptsCutTheBudgetAndMakeTheSchedulerThrifty() {
+    void aLimitMakesTheSchedulerThrifty() {
         IoScheduler scheduler = new IoScheduler(clock);
-        Attempts attempts = new Attempts("read", "s3://bucket/key", 0, clock).within(budget.forRead());
+        send(budget::forRead, 1, () -> admits(50));
 
-        scheduler.once(
-                "table",
-                0,
-                () -> attempts.run(settings -> refuse(5)));
+        scheduler.once("table", 0, () -> read().run(settings -> true));
 
         assertThat(scheduler.isScarce()).isTrue();
+    }
+
+    @Test
+    void anObjectThatIsAlwaysRefusedSlowsNoOther() {
+        read().run(settings -> refuse(4));
+
+        send(budget::forRead, 1, () -> true);
+        assertThat(accepted).isEqualTo(1000);
+    }
+
+    private Attempts read() {
+        return new Attempts("read", "s3://bucket/key", 0, clock).within(budget.forRead());
     }
 
     private boolean refuse(int times) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Learns the state of every name from one listing of the catalog, in ranges side by side. It reads no object. Thread-safe. */
 public final class CatalogScan {
     private static final int PAGE_OBJECTS = 1000;
-    private static final int MOST_RANGES = 24;
+    private static final int MOST_RANGES = 16;
     private static final int LEAST_NAMES_IN_RANGE = 200;
     private static final Pattern RECORD_OR_LABEL = Pattern.compile("(|is-[a-z]+-)(\\d{12})(-copy\\d*)?");
 
@@ -90,7 +90,7 @@ public final class CatalogScan {
     private void scan(String from, @Nullable String to, Map<String, Entry> entries) {
         String after = from;
         while (true) {
-            List<String> page = root.list(Catalog.FOLDER, after, PAGE_OBJECTS);
+            List<String> page = pageAfter(after);
             for (String object : page) {
                 if (to != null && Names.ORDER.compare(object, to) > 0) {
                     return;
@@ -105,6 +105,14 @@ public final class CatalogScan {
             }
             after = beyond(page.get(page.size() - 1));
         }
+    }
+
+    /** A dated listing is not hedged. Full pages are slower than the listings that set the time for that, so all would be. */
+    private List<String> pageAfter(String after) {
+        List<Store.Dated> page = root.listDated(Catalog.FOLDER, after, PAGE_OBJECTS);
+        return page == null
+                ? root.list(Catalog.FOLDER, after, PAGE_OBJECTS)
+                : page.stream().map(Store.Dated::name).toList();
     }
 
     /** Skips the rest of a folder that holds no records, such as a busy table's milestones. A 0 sorts right after a slash. */
