@@ -39,7 +39,8 @@ final class RequestBudget {
         }
 
         void answered(boolean isThrottled) {
-            // A server may answer so about one object for good, as MinIO does if it is damaged. That is no limit on the rest.
+            // A server may answer so about one object for good, as MinIO does if it is damaged. That is no limit on the
+            // rest.
             if (!isThrottled || refusals++ == 0) {
                 pace.answered(isThrottled);
             }

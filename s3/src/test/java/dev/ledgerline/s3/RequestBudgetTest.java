@@ -51,7 +51,9 @@ class RequestBudgetTest {
         refused = 0;
         long startMillis = clock.nowMillis();
 
-        new Attempts("write", "s3://bucket/slot", 0, clock).within(budget.forWrite(() -> 0)).run(settings -> refuse(12));
+        new Attempts("write", "s3://bucket/slot", 0, clock)
+                .within(budget.forWrite(() -> 0))
+                .run(settings -> refuse(12));
 
         assertThat(clock.nowMillis() - startMillis).isBetween(100L, 1000L);
     }
