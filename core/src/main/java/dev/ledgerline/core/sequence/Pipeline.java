@@ -24,7 +24,7 @@ final class Pipeline {
     /** Slots that are not full are spread over the time of one write, or they would all leave together and then none. */
     private static final int MOST_SLOTS_PER_WRITE = 14;
 
-    /** Each slot costs several requests and waits for all before it, so a busy table is quicker with fewer (journal/busy-sequencer.md). */
+    /** Each slot costs several requests and waits for all before it, so a busy table is quicker with fewer (journal/the-serial-step-comes-first.md). */
     private static final int FEWEST_SLOTS_PER_WRITE = 4;
 
     /** With so many proposals in flight, a table counts as wholly busy. */
