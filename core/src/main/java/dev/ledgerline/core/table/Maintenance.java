@@ -79,6 +79,11 @@ public final class Maintenance implements AutoCloseable {
                         1,
                         Duration.ofMillis(100),
                         maintenance -> maintenance.warm(RunKeeper.Kind.RESULTS)),
+                whileDue(
+                        "fold-results",
+                        1,
+                        Duration.ofMillis(100),
+                        maintenance -> maintenance.warm(RunKeeper.Kind.FOLDS)),
                 whileDue("fill-keys", 1, Duration.ofMillis(100), TableMaintenance::fillKeys),
                 whileDue("pack", 2, Duration.ofMillis(250), TableMaintenance::pack),
                 every("vacuum", 2, Duration.ofSeconds(1), TableMaintenance::vacuum),

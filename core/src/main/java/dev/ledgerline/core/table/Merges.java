@@ -39,6 +39,7 @@ import dev.ledgerline.core.write.merge.MergeObjects;
 import dev.ledgerline.core.write.merge.MergePlan;
 import dev.ledgerline.core.write.merge.MergeTracker;
 import dev.ledgerline.core.write.merge.OpeningSearch;
+import dev.ledgerline.core.write.merge.ResultFolder;
 import dev.ledgerline.core.write.merge.ResultIndexes;
 import dev.ledgerline.core.write.merge.Results;
 import dev.ledgerline.core.write.merge.TaskResult;
@@ -312,6 +313,9 @@ public final class Merges {
                 : null;
         if (version != null) {
             return version;
+        }
+        if (open != null) {
+            ResultFolder.await(table, open);
         }
         Long gathered = open == null
                         || state.sequencerAddress().isEmpty()

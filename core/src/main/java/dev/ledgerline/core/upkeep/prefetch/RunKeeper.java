@@ -19,6 +19,7 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.core.upkeep.indexing.CurrentColumns;
 import dev.ledgerline.core.upkeep.prefetch.Wanted.Need;
+import dev.ledgerline.core.write.merge.ResultFolder;
 import dev.ledgerline.core.write.merge.ResultIndexes;
 import dev.ledgerline.core.write.merge.TaskResult;
 import java.time.Duration;
@@ -56,7 +57,9 @@ public final class RunKeeper {
     public enum Kind {
         SMALL,
         LARGE,
-        RESULTS
+        RESULTS,
+        /** Makes fewer runs of those results, and fetches nothing else. */
+        FOLDS
     }
 
     private final TableLog table;
@@ -66,6 +69,7 @@ public final class RunKeeper {
     private final Planner planner;
     private final boolean isCached;
     private final UpcomingRuns upcoming;
+    private final ResultFolder folder;
     private final CurrentColumns columns;
     private final Holdings small;
     private final Holdings large;
@@ -82,6 +86,7 @@ public final class RunKeeper {
         this.planner = planner;
         this.isCached = storage.runs().isCached();
         this.upcoming = new UpcomingRuns(table, router, self);
+        this.folder = new ResultFolder(table, planner);
         this.columns = new CurrentColumns(table);
         this.small = new Holdings(storage.platform());
         this.large = new Holdings(storage.platform());
@@ -91,20 +96,24 @@ public final class RunKeeper {
     /** Fetches a little of what is missing. Returns whether there was anything. */
     public boolean runDue(Kind lane) {
         TableState state = table.head().peek();
-        if (lane == Kind.SMALL) {
-            loadBitmaps(state);
-            forgetLapsed(state);
-        } else if (lane == Kind.LARGE) {
-            storage.runs().filterGroups().runDue(() -> liveRuns(state)
-                    .filter(run -> !isCached || isLocal(run.id()))
-                    .toList());
-        }
-        Holdings holdings =
-                switch (lane) {
-                    case SMALL -> hold(lane, small, runsOfSize(Compactor.Size.SMALL, small, state));
-                    case LARGE -> hold(lane, large, runsOfSize(Compactor.Size.LARGE, large, state));
-                    case RESULTS -> hold(lane, results, resultsOfMerges(state));
-                };
+        return switch (lane) {
+            case SMALL -> {
+                loadBitmaps(state);
+                forgetLapsed(state);
+                yield fetchDue(state, hold(lane, small, runsOfSize(Compactor.Size.SMALL, small, state)));
+            }
+            case LARGE -> {
+                storage.runs().filterGroups().runDue(() -> liveRuns(state)
+                        .filter(run -> !isCached || isLocal(run.id()))
+                        .toList());
+                yield fetchDue(state, hold(lane, large, runsOfSize(Compactor.Size.LARGE, large, state)));
+            }
+            case RESULTS -> fetchDue(state, hold(lane, results, resultsOfMerges(state)));
+            case FOLDS -> folder.runDue();
+        };
+    }
+
+    private boolean fetchDue(TableState state, Holdings holdings) {
         if (state.exists()) {
             holdings.noteProgress();
         }

@@ -13,6 +13,8 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.upkeep.checkpoint.Previews;
 import dev.ledgerline.core.upkeep.compaction.Compactor.Size;
+import dev.ledgerline.core.write.merge.Fold;
+import dev.ledgerline.core.write.merge.Folds;
 import dev.ledgerline.core.write.merge.MergeObjects;
 import dev.ledgerline.core.write.merge.TaskResult;
 import java.time.Duration;
@@ -20,8 +22,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the runs that are about to become live, for a {@link RunKeeper}. One thread at a time in each of its lanes. */
@@ -51,6 +56,9 @@ final class UpcomingRuns {
 
     /** By merge and task. */
     private final Map<RunId, Map<Integer, TaskResult>> results = new HashMap<>();
+
+    /** By merge and group of tasks. */
+    private final Map<RunId, Map<Integer, Fold>> folds = new HashMap<>();
 
     private long nextListingNanos;
 
@@ -99,19 +107,37 @@ final class UpcomingRuns {
                         .anyMatch(rows -> (anySize || rows >= Previews.FEWEST_ROWS) && Size.of(rows) == lane);
     }
 
-    /** The results that have been handed in for the open merges. */
+    /** The results that have been handed in for the open merges, or the folds that will land in their place. */
     List<TaskResult> results(TableState state) {
         results.keySet().removeIf(id -> state.merge(id).isEmpty());
+        folds.keySet().removeIf(id -> state.merge(id).isEmpty());
         if (storage.platform().nanoTime() - nextListingNanos >= 0) {
             int before = results.values().stream().mapToInt(Map::size).sum();
             state.merges().forEach(this::list);
+            state.merges().forEach(this::listFolds);
             boolean areComing = results.values().stream().mapToInt(Map::size).sum() > before;
             nextListingNanos =
                     storage.platform().nanoTime() + (areComing ? LIST_EVERY_WHILE_RESULTS_COME : LIST_EVERY).toNanos();
         }
-        return results.values().stream()
-                .flatMap(byTask -> byTask.values().stream())
+        List<Fold> made = folds.values().stream()
+                .flatMap(byGroup -> byGroup.values().stream())
                 .toList();
+        Set<RunRef> folded = made.stream().flatMap(fold -> fold.inputs().runs()).collect(Collectors.toSet());
+        return Stream.concat(
+                        made.stream().map(fold -> TaskResult.of(fold.outputs())),
+                        results.values().stream()
+                                .flatMap(byTask -> byTask.values().stream())
+                                .filter(result -> !result.change().runs().allMatch(folded::contains)))
+                .toList();
+    }
+
+    private void listFolds(Entry.MergeOpened merge) {
+        Map<Integer, Fold> known = folds.computeIfAbsent(merge.id(), id -> new LinkedHashMap<>());
+        Folds stored = new Folds(storage, merge);
+        if (stored.mayHaveMoreThan(
+                known.size(), results.getOrDefault(merge.id(), Map.of()).keySet())) {
+            stored.list().forEach(group -> known.computeIfAbsent(group, stored::read));
+        }
     }
 
     private void list(Entry.MergeOpened merge) {

@@ -3,7 +3,6 @@ package dev.ledgerline.core.write.merge;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.index.IndexBundle;
-import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.plan.Planner;
@@ -89,7 +88,7 @@ public final class ResultIndexes {
     }
 
     private boolean areLacking(RunRef ref) {
-        if (!Indexes.isWorthIndexing(ref) || Indexes.areStored(ref)) {
+        if (!Folds.isSmall(ref)) {
             return false;
         }
         Run run = storage.runs().open(ref);

@@ -15,6 +15,7 @@ import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.StreamId;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
@@ -24,6 +25,7 @@ import dev.ledgerline.core.write.commit.Handles;
 import dev.ledgerline.core.write.commit.WriteOutcome;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,24 +93,32 @@ public final class Results {
         List<RunRef> removals = DatedRun.refs(table.head().peek().layout().removals()).stream()
                 .filter(run -> !run.isInline())
                 .toList();
+        FoundRows.Union removed = new FoundRows.Union();
+        Future<List<Fold>> folds = storage.resources().cores().submitBlocking(new Folds(storage, merge)::readAll);
+        TaskResult read = readAll(merge, removed);
+        FoundRows removes = removed.finish();
+        Change folded = read.change();
+        for (Fold fold : Cores.await(folds)) {
+            folded = fold.applyTo(folded);
+        }
         try {
-            return gatherIn(
-                    merge, Stream.concat(claims.stream(), removals.stream()).toList());
+            return lookUp(
+                    folded,
+                    removes,
+                    Stream.concat(claims.stream(), removals.stream()).toList(),
+                    read.indexes());
         } catch (CorruptException damage) {
-            if (removals.isEmpty()) {
+            if (removals.isEmpty() && folded.equals(read.change())) {
                 throw damage;
             }
-            // Damaged removal records stop no commit. Any other damage shows again.
-            return gatherIn(merge, claims);
+            // Damaged removal records and folds stop no commit. Any other damage shows again.
+            return lookUp(read.change(), removes, claims, read.indexes());
         }
     }
 
-    private TaskResult gatherIn(Entry.MergeOpened merge, List<RunRef> records) {
-        FoundRows.Union removed = new FoundRows.Union();
-        TaskResult read = readAll(merge, removed);
-        Change change = read.change();
+    private TaskResult lookUp(
+            Change change, FoundRows removes, List<RunRef> records, List<ResultIndexes.Stored> indexes) {
         try (Loan rows = storage.resources().cache().newLoan()) {
-            FoundRows removes = removed.finish();
             rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
             Resolution all = new Resolution(storage, change);
             fetch(change.adds());
@@ -129,7 +139,7 @@ public final class Results {
             List<RunRef> runs =
                     Stream.concat(files.refs().stream(), records.stream()).toList();
             return new TaskResult(
-                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)), read.indexes());
+                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)), indexes);
         }
     }
 

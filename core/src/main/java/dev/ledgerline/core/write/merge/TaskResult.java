@@ -24,7 +24,7 @@ public record TaskResult(
         indexes = Objects.requireNonNullElse(indexes, List.of()); // Release 0.4.0 names none.
     }
 
-    static TaskResult of(Change change) {
+    public static TaskResult of(Change change) {
         return new TaskResult(change, null, List.of());
     }
 

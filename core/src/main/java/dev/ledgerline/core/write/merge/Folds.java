@@ -1,0 +1,112 @@
+package dev.ledgerline.core.write.merge;
+
+import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.index.Indexes;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.store.CorruptException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One merge's {@link Fold}s in the store, one for each fixed group of tasks. They can all be done without. Thread-safe. */
+public final class Folds {
+    /** Fewer runs are left to compaction. */
+    static final int FEWEST_RUNS = 8;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Folds.class);
+
+    /** As many runs as a compaction takes, so that none has to follow soon. */
+    private static final int MOST_TASKS = 64;
+
+    /** Each costs every plan about 13 µs. A lone merge of a few hundred tasks stays below this, and lands at once. */
+    private static final int MOST_SMALL_RUNS = 448;
+
+    private static final String FOLD = "fold-";
+    private static final String CLAIM = "folding-";
+
+    private final Storage storage;
+    private final Entry.MergeOpened merge;
+
+    public Folds(Storage storage, Entry.MergeOpened merge) {
+        this.storage = storage;
+        this.merge = merge;
+    }
+
+    /** Whether the open merges could leave the table with more small runs than its plans can bear. */
+    static boolean areNeeded(TableState state) {
+        long coming =
+                state.merges().stream().mapToLong(Entry.MergeOpened::tasks).sum();
+        return coming >= FEWEST_RUNS
+                && coming + state.files().refs().stream().filter(Folds::isSmall).count() > MOST_SMALL_RUNS;
+    }
+
+    static boolean isSmall(RunRef run) {
+        return Indexes.isWorthIndexing(run) && !Indexes.areStored(run);
+    }
+
+    int groups() {
+        return merge.tasks() < FEWEST_RUNS ? 0 : (merge.tasks() + MOST_TASKS - 1) / MOST_TASKS;
+    }
+
+    List<Integer> tasksOf(int group) {
+        return IntStream.range(group * merge.tasks() / groups(), (group + 1) * merge.tasks() / groups())
+                .boxed()
+                .toList();
+    }
+
+    /** Whether there can be more than so many while only these tasks have results. */
+    public boolean mayHaveMoreThan(int folds, Set<Integer> finishedTasks) {
+        return IntStream.range(0, groups())
+                        .filter(group -> finishedTasks.containsAll(tasksOf(group)))
+                        .count()
+                > folds;
+    }
+
+    /** Whether this caller is the first to take a group on. Only the work that is spared rests on that. */
+    boolean claim(int group) {
+        return Envelope.WITNESS.create(storage.store(), merge.id().objectName(CLAIM + group), "");
+    }
+
+    void write(int group, Fold fold) {
+        Envelope.JOB.create(storage.store(), nameOf(group), fold);
+    }
+
+    /** The groups that have a fold. */
+    public List<Integer> list() {
+        if (groups() == 0) {
+            return List.of();
+        }
+        Set<String> names = Set.copyOf(storage.store().list(merge.id().objectName(FOLD), "", groups()));
+        return IntStream.range(0, groups())
+                .filter(group -> names.contains(nameOf(group)))
+                .boxed()
+                .toList();
+    }
+
+    List<Fold> readAll() {
+        List<Integer> groups = list();
+        Fold[] folds = new Fold[groups.size()];
+        storage.fetchSideBySide(folds.length, i -> folds[i] = read(groups.get(i)));
+        return List.of(folds);
+    }
+
+    /** One that is lost or damaged replaces nothing. */
+    public Fold read(int group) {
+        try {
+            return Objects.requireNonNullElse(Envelope.JOB.read(storage.store(), nameOf(group), Fold.class), Fold.NONE);
+        } catch (CorruptException e) {
+            LOG.debug("Some results land as they are: {}", e.detail());
+            return Fold.NONE;
+        }
+    }
+
+    private String nameOf(int group) {
+        return merge.id().objectName(FOLD + group);
+    }
+}

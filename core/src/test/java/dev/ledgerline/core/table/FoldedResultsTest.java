@@ -1,0 +1,249 @@
+package dev.ledgerline.core.table;
+
+import static dev.ledgerline.core.table.Refusals.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.log.DatedRun;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The results of a slow merge, or of one among many, land as few runs. Nothing else depends on whether they do. */
+class FoldedResultsTest {
+    private static final int TASKS = 8;
+    private static final int FILES_OF_TASK = 512;
+
+    @AutoClose
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+
+    private final Cluster.Node sequencer = cluster.start("sequencer");
+    private final Cluster.Node member = cluster.start("member");
+    private String merge;
+
+    @BeforeEach
+    void open() {
+        Map<String, Long> old = new HashMap<>();
+        IntStream.range(0, TASKS).forEach(task -> resultOf(task).removes().forEach(path -> old.put(path, 1L)));
+        sequencer.commit(new Edit(old, Set.of()));
+        merge = sequencer.table().merges().open(MergeRequest.of(null, TASKS)).id();
+    }
+
+    @Test
+    void aQuickLoneMergeLandsAsItIsAndAtOnce() {
+        handIn(TASKS);
+        assertThat(fold(member)).isFalse();
+        long before = cluster.clock.nanoTime();
+
+        commit(member, TASKS);
+
+        assertThat(cluster.clock.nanoTime() - before)
+                .isLessThan(Duration.ofSeconds(1).toNanos());
+    }
+
+    @Test
+    void aSlowOneIsFoldedOnceItsGroupIsWhole() {
+        handIn(TASKS - 1);
+        assertThat(fold(member)).isFalse();
+        cluster.clock.advance(Duration.ofMinutes(1));
+        assertThat(fold(member)).isFalse();
+        handIn(TASKS);
+
+        assertThat(fold(member)).isTrue();
+
+        commit(sequencer, 1);
+    }
+
+    @Test
+    void oneAmongManyWaitsForItsFoldWhichOneCoordinatorMakes() {
+        crowd();
+        handIn(TASKS);
+        member.pauseAt(
+                Kind.ANSWER.of(".fold-"), () -> assertThat(fold(sequencer)).isTrue());
+
+        commit(member, 1);
+
+        assertThat(objects(".folding-")).hasSize(1);
+    }
+
+    @Test
+    void aGroupThatAnotherHasClaimedIsLeftToIt() {
+        crowd();
+        handIn(TASKS);
+        member.pauseAt(
+                Kind.CREATED.of(".folding-"), () -> assertThat(fold(sequencer)).isFalse());
+
+        assertThat(fold(member)).isTrue();
+
+        commit(member, 1);
+    }
+
+    @Test
+    void aFoldThatNeverComesStopsNoCommit() {
+        crowd();
+        handIn(TASKS);
+        member.store.failAt(Kind.CREATE.of(".fold-"));
+        fold(member);
+        assertThat(fold(sequencer)).isFalse();
+
+        commit(sequencer, TASKS);
+    }
+
+    @Test
+    void aCommitThatOvertakesAFoldKeepsItsRuns() {
+        crowd();
+        handIn(TASKS);
+        member.pauseAt(Kind.CREATE.of(".fold-"), () -> commit(sequencer, TASKS));
+
+        assertThat(fold(member)).isTrue();
+
+        assertThat(member.table().merges().commit(merge)).isEqualTo(cluster.model.version());
+        assertLanded(TASKS);
+    }
+
+    @Test
+    void aRepeatedResultChangesNoFold() {
+        foldAll();
+
+        member.handIn(merge, 0, Edit.add("late", 1));
+
+        commit(member, 1);
+    }
+
+    @Test
+    void aFoldDoesNotReviveAnAbandonedMerge() {
+        crowd();
+        handIn(TASKS);
+        member.pauseAt(
+                Kind.CREATE.of(".fold-"), () -> sequencer.table().merges().abandon(merge));
+        fold(member);
+
+        assertRefused(ErrorCode.NOT_FOUND, () -> member.table().merges().commit(merge));
+
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aDamagedFoldIsPassedOver() {
+        foldAll();
+        String name = objects(".fold-").get(0);
+        cluster.store.delete(List.of(name));
+        cluster.store.create(name, ByteBuffer.allocate(20));
+
+        commit(sequencer, TASKS);
+    }
+
+    @Test
+    void soIsOneWhoseRunsAreLost() {
+        crowd();
+        handIn(TASKS);
+        List<String> before = objects(".0");
+        assertThat(fold(member)).isTrue();
+        cluster.store.delete(
+                objects(".0").stream().filter(name -> !before.contains(name)).toList());
+
+        commit(sequencer, TASKS);
+    }
+
+    @Test
+    void soIsOneOfAResultThatTheStoreLostAndAnotherReplaced() {
+        crowd();
+        handIn(TASKS - 1);
+        member.handIn(merge, TASKS - 1, resultOf(TASKS - 1, "lost"));
+        assertThat(fold(member)).isTrue();
+        cluster.store.delete(objects(".result-" + (TASKS - 1)));
+        cluster.store.delete(objects(".done-" + (TASKS - 1)));
+        handIn(TASKS);
+
+        commit(sequencer, TASKS);
+    }
+
+    @Test
+    void aPathThatTwoResultsAddIsStillRefused() {
+        crowd();
+        handIn(TASKS - 1);
+        member.handIn(merge, TASKS - 1, new Edit(resultOf(0).adds(), Set.of()));
+        assertThat(fold(member)).isTrue();
+
+        assertRefused(ErrorCode.BAD_REQUEST, () -> member.table().merges().commit(merge))
+                .hasMessageContaining("twice");
+    }
+
+    private void crowd() {
+        sequencer.table().merges().open(MergeRequest.of(null, 500));
+    }
+
+    private void foldAll() {
+        crowd();
+        handIn(TASKS);
+        assertThat(fold(member)).isTrue();
+    }
+
+    private boolean fold(Cluster.Node node) {
+        node.table().log().current();
+        cluster.clock.advance(Duration.ofSeconds(3));
+        return node.ledger.warm(RunKeeper.Kind.FOLDS);
+    }
+
+    private void handIn(int tasks) {
+        member.table().merges().get(merge).missingTasks().stream()
+                .filter(task -> task < tasks)
+                .forEach(task -> member.handIn(merge, task, resultOf(task)));
+    }
+
+    private static Edit resultOf(int task) {
+        return resultOf(task, "new");
+    }
+
+    private static Edit resultOf(int task, String name) {
+        Map<String, Long> adds = new HashMap<>();
+        Set<String> removes = new HashSet<>();
+        for (int i = 0; i < FILES_OF_TASK; i++) {
+            adds.put(name + "-" + i + "-" + task, (long) i);
+            removes.add("old-" + task + "-" + i);
+        }
+        return new Edit(adds, removes);
+    }
+
+    private void commit(Cluster.Node node, int runs) {
+        Map<String, Long> adds = new HashMap<>();
+        Set<String> removes = new HashSet<>();
+        for (int task = 0; task < TASKS; task++) {
+            adds.putAll(resultOf(task).adds());
+            removes.addAll(resultOf(task).removes());
+        }
+        assertThat(node.table().merges().commit(merge)).isEqualTo(cluster.model.apply(new Edit(adds, removes)));
+        assertLanded(runs);
+    }
+
+    private void assertLanded(int runs) {
+        TableState state = member.table().log().current();
+        // The first run is that of the old files.
+        assertThat(state.files().refs()).hasSize(1 + runs);
+        assertThat(DatedRun.refs(state.layout().removals()))
+                .extracting(RunRef::rows)
+                .hasSize(runs)
+                .containsOnly(TASKS * FILES_OF_TASK / runs);
+        cluster.assertDurable();
+    }
+
+    private List<String> objects(String part) {
+        return cluster.store.list("", "", 1000).stream()
+                .filter(name -> name.contains("/runs/") && name.contains(part))
+                .toList();
+    }
+}
