@@ -108,6 +108,7 @@ public final class Translation implements OldFormats {
                 old.files(),
                 old.tasks().stream()
                         .map(task -> new KeyRange(task.from(), task.to()))
-                        .toList());
+                        .toList(),
+                null);
     }
 }

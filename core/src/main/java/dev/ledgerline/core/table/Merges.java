@@ -17,6 +17,7 @@ import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Receipt;
+import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.plan.HeldCondition;
@@ -39,6 +40,7 @@ import dev.ledgerline.core.write.merge.MergeObjects;
 import dev.ledgerline.core.write.merge.MergePlan;
 import dev.ledgerline.core.write.merge.MergeTracker;
 import dev.ledgerline.core.write.merge.OpeningSearch;
+import dev.ledgerline.core.write.merge.PlannedRows;
 import dev.ledgerline.core.write.merge.ResultFolder;
 import dev.ledgerline.core.write.merge.ResultIndexes;
 import dev.ledgerline.core.write.merge.Results;
@@ -120,7 +122,7 @@ public final class Merges {
         Planned planned = plan(state, request);
         long lag = state.slot() - planned.oldestSlot();
         RunId id = Entry.MergeOpened.idOf(attempt, planned.oldestSlot(), lag);
-        MergePlan plan = new MergeObjects(storage, id).writePlan(planned.plan());
+        MergePlan plan = new MergeObjects(storage, id).writePlan(planned.plan(), planned.rows());
         int tasks = plan.tasks().size();
         Entry.MergeOpened entry =
                 new Entry.MergeOpened(id, plan.readVersion(), tasks, request.work() != null, null, keyAlone, lag);
@@ -134,7 +136,7 @@ public final class Merges {
     }
 
     /** @param oldestSlot the merge is named after it, so that cleanup spares its key sets for as long as it is open */
-    private record Planned(MergePlan plan, long oldestSlot) {}
+    private record Planned(MergePlan plan, @Nullable PlannedRows rows, long oldestSlot) {}
 
     private Planned plan(TableState head, MergeRequest request) {
         long readVersion = Objects.requireNonNullElse(request.readVersion(), head.version());
@@ -146,8 +148,12 @@ public final class Merges {
             if (!TableLog.isFresh(head, oldestSlot)) {
                 throw LedgerlineException.badRequest("A key set of this merge has expired: send its keys again.");
             }
-            Splits splits = planner.split(narrowed.files(), where.condition(), request.tasks());
-            return new Planned(new MergePlan(request, readVersion, splits.files(), splits.ranges()), oldestSlot);
+            PlannedRows.Collector found = new PlannedRows.Collector();
+            Splits splits = planner.split(narrowed.files(), where.condition(), request.tasks(), found);
+            PlannedRows rows = found.finish();
+            Long number = rows == null ? null : storage.platform().randomLong();
+            return new Planned(
+                    new MergePlan(request, readVersion, splits.files(), splits.ranges(), number), rows, oldestSlot);
         }
     }
 
@@ -199,12 +205,19 @@ public final class Merges {
     /** Like {@link Table#readingAhead}, for the files of a task. */
     public <T> T reading(String id, int task, Function<MergeTask, T> work) {
         return recovery.around(() -> table.ahead(head -> {
-            MergePlan plan =
-                    new MergeObjects(storage, requireTask(head, id, task).id()).plan();
-            View view = View.of(head, table.at(head, plan.readVersion()), storage);
+            MergeObjects objects =
+                    new MergeObjects(storage, requireTask(head, id, task).id());
+            MergePlan plan = objects.plan();
+            TableState read = table.at(head, plan.readVersion());
+            Snapshot planned = objects.rowsOf(plan).in(read.files().forPlans());
+            View view = View.of(
+                    head,
+                    read,
+                    storage,
+                    storage.open(planned == null ? read.files().forPlans() : planned));
             return KeySets.forOpenMerge(() -> work.apply(new MergeTask(
                     view,
-                    plan.request().where(),
+                    planned == null ? plan.request().where() : null,
                     ReadCheck.columnsOf(table, head, plan.readVersion()),
                     plan.tasks().get(task))));
         }));

@@ -35,7 +35,7 @@ public record View(
                 state.files().openOnly(PathSet.of(storage, actions).liveRowsIn(state.files()), storage));
     }
 
-    private static View of(TableState head, TableState state, Storage storage, List<MaskedRun> files) {
+    static View of(TableState head, TableState state, Storage storage, List<MaskedRun> files) {
         TableDefinition table = state.definition();
         ImportedFiles imported = table.root() == null
                 ? ImportedFiles.asCommitted(table)

@@ -97,13 +97,18 @@ public final class Planner implements AutoCloseable {
 
     /** Exactly {@code count} ranges, some of which may be empty. They hold for any layout of the same files. */
     public Splits split(List<MaskedRun> files, Condition condition, int count) {
+        return split(files, condition, count, found -> {});
+    }
+
+    /** The same, and shows {@code visitor} all of the plan, on the caller's thread. */
+    public Splits split(List<MaskedRun> files, Condition condition, int count, Consumer<Selection> visitor) {
         if (count < 1 || count > MAX_SPLITS) {
             throw LedgerlineException.badRequest(
                     "A plan is cut into 1 to " + MAX_SPLITS + " pieces, not " + count + ".");
         }
         try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             Splitter splitter = new Splitter(pruner, budget);
-            return new Splits(splitter.survey(count), splitter.cut(count));
+            return new Splits(splitter.survey(count, visitor), splitter.cut(count));
         }
     }
 
@@ -117,7 +122,7 @@ public final class Planner implements AutoCloseable {
         }
         try (Pruner pruner = new Pruner(context, files, condition, KeyRange.ALL)) {
             Splitter splitter = new Splitter(pruner, budget);
-            long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit));
+            long planned = splitter.survey(splitCount(liveFiles(files), filesPerSplit), found -> {});
             return new Splits(
                     planned,
                     splitter.cutExactly(splitCount(planned, filesPerSplit), files, () -> select(files, condition)));

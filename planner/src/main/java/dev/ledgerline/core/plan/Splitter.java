@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -47,15 +48,17 @@ final class Splitter {
     }
 
     /** Runs the plan, keeping enough of it for up to {@code ranges} ranges, and counts its files. */
-    long survey(int ranges) {
+    long survey(int ranges, Consumer<Selection> visitor) {
         long mostSamples = Math.min((long) ranges * SAMPLES_PER_RANGE, Math.max(AMPLE_SAMPLES, 4L * ranges));
         while (!pruner.isDone()) {
-            List<Found> wave = pruner.nextWave();
+            List<Selection> wave =
+                    pruner.nextWave().stream().map(Found::selection).toList();
+            wave.forEach(visitor);
             while (pruner.filesFound() / stride > mostSamples) {
                 stride *= 2;
                 sample = everyNth(sample, 2, 0);
             }
-            sample.addAll(everyNth(wave.stream().map(Found::selection).toList(), stride, seen));
+            sample.addAll(everyNth(wave, stride, seen));
             seen = pruner.filesFound();
         }
         return seen;

@@ -20,10 +20,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A merge's plan and results in the store. They are named after the merge like the parts of a run, so cleanup treats
@@ -32,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class MergeObjects {
     static final String PLAN = "plan";
 
+    private static final Logger LOG = LoggerFactory.getLogger(MergeObjects.class);
     private static final String RESULT = "result-";
 
     /** Follows a result, so that its loss shows. */
@@ -52,8 +58,50 @@ public final class MergeObjects {
     }
 
     /** Returns the plan that counts, since two attempts at one opening can share an id. */
-    public MergePlan writePlan(MergePlan plan) {
-        return Envelope.MERGE_PLAN.create(storage.store(), id.objectName(PLAN), plan) ? plan : plan();
+    public MergePlan writePlan(MergePlan plan, @Nullable PlannedRows rows) {
+        Future<?> beside = plan.rows() == null || rows == null
+                ? CompletableFuture.completedFuture(null)
+                : storage.resources().cores().submitBlocking(Executors.callable(() -> write(plan.rows(), rows)));
+        boolean isFirst = Envelope.MERGE_PLAN.create(storage.store(), id.objectName(PLAN), plan);
+        Cores.await(beside);
+        return isFirst ? plan : plan();
+    }
+
+    private void write(long number, PlannedRows rows) {
+        try {
+            storage.store().put(rowsName(number), ByteBuffer.wrap(Envelope.JOB.seal(rows)));
+        } catch (LedgerlineException e) {
+            LOG.debug("The tasks of merge {} will find their files themselves: {}", id, e.detail());
+        }
+    }
+
+    private record RowsKey(Store store, RunId merge, long number) {}
+
+    /** They are unknown if they were not stored, or are lost or damaged. */
+    public PlannedRows rowsOf(MergePlan plan) {
+        Long number = plan.rows();
+        return number == null
+                ? PlannedRows.UNKNOWN
+                : storage.resources()
+                        .cache()
+                        .getShared(
+                                new RowsKey(storage.store(), id, number),
+                                () -> readRows(number),
+                                PlannedRows::retainedBytes);
+    }
+
+    private PlannedRows readRows(long number) {
+        try {
+            return Objects.requireNonNullElse(
+                    Envelope.JOB.read(storage.store(), rowsName(number), PlannedRows.class), PlannedRows.UNKNOWN);
+        } catch (CorruptException e) {
+            LOG.debug("The tasks of merge {} find their files themselves: {}", id, e.detail());
+            return PlannedRows.UNKNOWN;
+        }
+    }
+
+    private String rowsName(long number) {
+        return id.objectName("rows-" + Long.toHexString(number));
     }
 
     /** Two copies of a table give one id to merges that have the same key and slot. */

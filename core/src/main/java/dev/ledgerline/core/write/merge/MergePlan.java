@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a merge read. Its tasks are ranges of paths at the read version, so they mean the same on every coordinator
  * however the runs have been compacted.
+ *
+ * @param rows the number under which its {@link PlannedRows} may be stored. Two attempts at one opening can share an id
  */
 public record MergePlan(
         @Tag("q") MergeRequest request,
         @Tag("v") long readVersion,
         @Tag("n") long files,
-        @Tag("t") List<KeyRange> tasks) {
+        @Tag("t") List<KeyRange> tasks,
+        @Tag("r") @Nullable Long rows) {
     /** Each task brings up to two runs. */
     public static final int MAX_TASKS = Handles.MAX_RUNS / 2;
 

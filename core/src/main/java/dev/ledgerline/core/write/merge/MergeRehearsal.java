@@ -142,7 +142,7 @@ public final class MergeRehearsal implements AutoCloseable {
             IntStream.range(0, FILES).filter(row -> row % DEAD_EVERY > 0).forEach(live::add);
             List<MaskedRun> files = List.of(copies.openOnly(planned, live));
             if (task == 0) {
-                planner.split(files, all.condition(), RANGES);
+                planner.split(files, all.condition(), RANGES, new PlannedRows.Collector());
             }
             PlanFormat format = PlanFormat.compactArrow(
                     state.definition(),
