@@ -48,6 +48,23 @@ final class Goodput {
         print(new Window("before", start, from), out);
         print(new Window("during", from, to), out);
         print(new Window("after", to, end), out);
+        Lines.print(out, "Commits that landed, but too late for their clients: %,d", landedInVain());
+    }
+
+    /** The others that were given up got their versions from the repeats after the load. */
+    private long landedInVain() {
+        long newest = commits.stream()
+                .filter(Observation::succeeded)
+                .mapToLong(Observation::version)
+                .max()
+                .orElse(-1);
+        return commits.stream()
+                .filter(seen -> seen.landed() && seen.version() <= newest && !isInTime(seen))
+                .count();
+    }
+
+    private static boolean isInTime(Observation seen) {
+        return seen.succeeded() && seen.waitMicros() <= LoadSettings.PATIENCE.toMillis() * 1_000;
     }
 
     private void print(Window window, PrintWriter out) {
@@ -56,9 +73,7 @@ final class Goodput {
 
     private static String columns(List<Observation> requests, Window window) {
         List<Observation> due = requests.stream().filter(window::holds).toList();
-        long inTime = due.stream()
-                .filter(seen -> seen.succeeded() && seen.waitMicros() <= LoadSettings.PATIENCE.toMillis() * 1_000)
-                .count();
+        long inTime = due.stream().filter(Goodput::isInTime).count();
         double seconds = Math.max(1, window.toMicros() - window.fromMicros()) / 1e6;
         return String.format(
                 Locale.ROOT,
