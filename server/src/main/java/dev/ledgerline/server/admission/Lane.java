@@ -218,6 +218,9 @@ public final class Lane {
         int wanted;
         admitAfter(() -> overload.review(now), false);
         synchronized (this) {
+            if (overload.isOverloaded()) {
+                windows.values().forEach(window -> window.noteOverload(now));
+            }
             windows.values().removeIf(window -> window.isIdle(now));
             limit = isShedding() ? inOverload.maxWait : maxWait;
             overdue = waiting.removeOverdue(waiter -> now - waiter.sinceNanos > limit.toNanos());
@@ -272,10 +275,7 @@ public final class Lane {
 
     private boolean isHeldBack(Kind kind) {
         WriteWindow window = windows.get(kind);
-        long now = nanoClock.getAsLong();
-        return window != null
-                && (overload.isOverloaded() || window.isLate(now))
-                && window.isFull(takenByKind.getOrDefault(kind, 0), now);
+        return window != null && window.holdsBack(takenByKind.getOrDefault(kind, 0), nanoClock.getAsLong());
     }
 
     private boolean hasRoomFor(Caller caller) {

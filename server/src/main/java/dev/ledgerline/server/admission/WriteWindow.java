@@ -20,10 +20,18 @@ final class WriteWindow {
     static final Duration QUEUEING = Duration.ofMillis(300);
 
     private static final int SLOTS_WAITED_FOR = 2;
-    private static final double WEIGHT_OF_NEWEST = 0.125;
+
+    /** The quickest slot stands for the store for this long. The others may have waited for a core, which more writes would not help. */
+    private static final Duration QUICKEST_LASTS = Duration.ofSeconds(2);
+
+    /** An overload comes back as soon as its clients do. */
+    private static final Duration STRICT_AFTER_OVERLOAD = Duration.ofSeconds(10);
 
     private final Set<Write> begun = new LinkedHashSet<>();
-    private double slotNanos;
+    private long slotNanos;
+    private long quickestNanos = Long.MAX_VALUE;
+    private long quickestSinceNanos;
+    private long strictUntilNanos;
     private double finished;
     private long countedNanos;
 
@@ -37,6 +45,8 @@ final class WriteWindow {
 
     WriteWindow(long nowNanos) {
         countedNanos = nowNanos;
+        quickestSinceNanos = nowNanos;
+        strictUntilNanos = nowNanos;
     }
 
     Write begin(long nowNanos) {
@@ -50,22 +60,44 @@ final class WriteWindow {
         if (begun.remove(write)) {
             finished = finishedLately(nowNanos) + 1;
             countedNanos = nowNanos;
-            slotNanos += slotTime.isZero() ? 0 : WEIGHT_OF_NEWEST * ((double) slotTime.toNanos() - slotNanos);
+            if (!slotTime.isZero()) {
+                noteSlot(slotTime.toNanos(), nowNanos);
+            }
         }
     }
 
-    /** @param beginning those that have a place, and have not got as far as {@link #begin} */
-    boolean isFull(int beginning, long nowNanos) {
-        return begun.size() + beginning >= LEAST + finishedLately(nowNanos);
+    private void noteSlot(long nanos, long nowNanos) {
+        quickestNanos = Math.min(quickestNanos, nanos);
+        if (slotNanos == 0 || nowNanos - quickestSinceNanos >= QUICKEST_LASTS.toNanos()) {
+            slotNanos = quickestNanos;
+            quickestNanos = Long.MAX_VALUE;
+            quickestSinceNanos = nowNanos;
+        }
     }
 
-    /** Until then, a burst is best begun whole, since it shares its slots. */
-    boolean isLate(long nowNanos) {
+    void noteOverload(long nowNanos) {
+        strictUntilNanos = nowNanos + STRICT_AFTER_OVERLOAD.toNanos();
+    }
+
+    /**
+     * A burst is best begun whole, since it shares its slots. So the bound holds only once a write is late, or after an overload.
+     *
+     * @param beginning those that have a place, and have not got as far as {@link #begin}
+     */
+    boolean holdsBack(int beginning, long nowNanos) {
+        return begun.size() + beginning >= LEAST + finishedLately(nowNanos) && (isStrict(nowNanos) || isLate(nowNanos));
+    }
+
+    private boolean isStrict(long nowNanos) {
+        return nowNanos - strictUntilNanos < 0;
+    }
+
+    private boolean isLate(long nowNanos) {
         return !begun.isEmpty() && nowNanos - begun.iterator().next().sinceNanos > dueNanos() / 2;
     }
 
     boolean isIdle(long nowNanos) {
-        return begun.isEmpty() && finishedLately(nowNanos) < 1;
+        return begun.isEmpty() && finishedLately(nowNanos) < 1 && !isStrict(nowNanos);
     }
 
     private double finishedLately(long nowNanos) {
@@ -73,6 +105,6 @@ final class WriteWindow {
     }
 
     private double dueNanos() {
-        return (double) QUEUEING.toNanos() + SLOTS_WAITED_FOR * slotNanos;
+        return (double) (QUEUEING.toNanos() + SLOTS_WAITED_FOR * slotNanos);
     }
 }

@@ -243,7 +243,34 @@ class LaneTest {
         assertThat(lane.waiting()).isZero();
     }
 
-    /** The sequencer takes them in order, at its pace, and the store then takes its time. Three times as many are due. */
+    @Test
+    void soonAfterAnOverloadNotEvenABurstBeginsWhole() {
+        Lane lane = shedding(1000);
+        write(lane, "a", WriteWindow.LEAST);
+        pass(lane, WriteWindow.QUEUEING);
+        write(lane, "a", 1);
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);
+        lane.enforceDeadlines();
+        while (!writes.isEmpty()) {
+            writes.remove().accept(Duration.ZERO);
+        }
+        pass(lane, Duration.ofSeconds(5));
+
+        write(lane, "a", 100);
+        assertThat(writes).hasSizeLessThanOrEqualTo(WriteWindow.LEAST + 1);
+
+        pass(lane, Duration.ofSeconds(6));
+        while (!writes.isEmpty()) {
+            writes.remove().accept(Duration.ZERO);
+        }
+        write(lane, "a", 500);
+        assertThat(writes).hasSize(500);
+    }
+
+    /**
+     * The sequencer takes them in order, at its pace, and the store then takes its time. Three times as many are due. Most
+     * also report their wait for the sequencer as the store's, as they do when it is short of cores.
+     */
     @ParameterizedTest
     @CsvSource({"100, 100", "2000, 100", "2000, 0", "500, 1000"})
     void anOverloadKeepsTheSequencerBusyAndItsQueueShort(int perSecond, int slotMillis) {
@@ -258,7 +285,7 @@ class LaneTest {
             write(lane, "a", 3 * perSecond / 100);
             while (!begun.isEmpty() && begun.element().endMillis() <= now) {
                 Begun done = begun.remove();
-                done.end().accept(Duration.ofMillis(slotMillis));
+                done.end().accept(Duration.ofMillis(now % 100 == 0 ? slotMillis + 1 : now - done.sinceMillis()));
                 if (now >= 20_000) {
                     lastMillis.add(now - done.sinceMillis());
                 }
