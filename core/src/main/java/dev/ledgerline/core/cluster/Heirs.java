@@ -42,7 +42,11 @@ final class Heirs {
      *
      * @param isWilling whether the sequencer has asked for it
      */
-    record Motion(Entry.Fence sequencer, String heir, boolean isWilling) {}
+    record Motion(Entry.Fence sequencer, String heir, boolean isWilling) {
+        boolean asksOnlyOpinionOf(String member) {
+            return !isWilling && !heir.equals(member);
+        }
+    }
 
     private final TableLog table;
     private final Head head;

@@ -21,6 +21,7 @@ import dev.ledgerline.core.store.CorruptException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class Router {
     private final Batches batches;
     private final Recovery recovery;
     private final Failover failover;
+    private final AtomicBoolean hasRehearsed = new AtomicBoolean();
 
     /**
      * A request for the sequencer of one term, which the next fence makes void.
@@ -130,8 +132,17 @@ public final class Router {
         byte[] sealed = seal(sequencer, request, pin, null);
         Pending<Reply> reply =
                 request != null && request.isQuick() ? batches.send(sequencer, sealed) : deliver(sequencer, sealed);
+        if (request != null && request.isQuick() && !hasRehearsed.getAndSet(true)) {
+            platform.start(() -> rehearseReceiving(sealed));
+        }
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
+    }
+
+    /** The first message that a process decodes takes as long as a thousand others, and an heir's would come with a backlog. */
+    private static void rehearseReceiving(byte[] message) {
+        open(message);
+        Envelope.MESSAGE.seal(Reply.answering(Request.Answer.of(Request.NOTHING), null));
     }
 
     /** The reply is decoded once, however many finish the call. */
@@ -189,7 +200,7 @@ public final class Router {
     /** Answers an heir that asks whether this process misses the sequencer too, which takes no table. Null for any other message. */
     public static byte @Nullable [] secondOpinion(Peers peers, String table, byte[] message) {
         Heirs.Motion motion = Envelope.MESSAGE.isIntact(message) ? open(message).motion() : null;
-        if (motion == null || motion.isWilling() || motion.heir().equals(peers.self())) {
+        if (motion == null || !motion.asksOnlyOpinionOf(peers.self())) {
             return null;
         }
         return Envelope.MESSAGE.seal(Reply.of(() -> {
@@ -207,11 +218,14 @@ public final class Router {
         if (forwarded.leftMillis() != null && waited.toMillis() > forwarded.leftMillis()) {
             throw abandoned("its time limit had passed");
         }
-        if (!proof.accepts(forwarded.term(), forwarded.proof())) {
+        Heirs.Motion motion = forwarded.motion();
+        // An opinion is of a process, whatever its store, and a takeover waits for it.
+        boolean isOpinion = motion != null && motion.asksOnlyOpinionOf(peers.self());
+        if (!isOpinion && !proof.accepts(forwarded.term(), forwarded.proof())) {
             return Pending.done(Reply.DISOWNED);
         }
-        if (forwarded.motion() != null) {
-            return Pending.done(Reply.answering(Request.Answer.of(failover.consider(forwarded.motion())), null));
+        if (motion != null) {
+            return Pending.done(Reply.answering(Request.Answer.of(failover.consider(motion)), null));
         }
         if (!head.leads(head.peek())) {
             // A takeover reads the log itself.

@@ -25,11 +25,18 @@ public final class StoreProbe {
 
     private static final int MOST_RUNNING = 4;
 
+    /** An outage is a wait for a success that is at least this long, and several times as long as the round that ends it. */
+    private static final Duration SHORTEST_OUTAGE = Duration.ofSeconds(1);
+
+    private static final int ROUNDS_IN_OUTAGE = 3;
+
     private final Platform platform;
     private final long process;
     private int running;
     private long startedNanos;
+    private long askingSinceNanos;
     private @Nullable Round last;
+    private @Nullable Long regainedNanos;
     private volatile @Nullable Long succeededNanos;
 
     /** @param took null if the store failed */
@@ -60,6 +67,11 @@ public final class StoreProbe {
         return succeeded != null && isWithin(period, succeeded);
     }
 
+    /** Whether the store has so lately come back from an outage. */
+    synchronized boolean hasRegainedStoreWithin(Duration period) {
+        return regainedNanos != null && isWithin(period, regainedNanos);
+    }
+
     /** Whether a round is running that may yet take less than {@code period}. */
     synchronized boolean mayFinishWithin(Duration period) {
         return running > 0 && isWithin(period, startedNanos);
@@ -68,6 +80,9 @@ public final class StoreProbe {
     private synchronized boolean claimRound(TableLog table, boolean isAnyTableEnough) {
         if (fresh(table, isAnyTableEnough) != null || running == MOST_RUNNING || mayFinishWithin(OVERTAKEN_AFTER)) {
             return false;
+        }
+        if (running == 0 && (last == null || last.took() != null || !isWithin(OVERTAKEN_AFTER, last.endedNanos()))) {
+            askingSinceNanos = platform.nanoTime();
         }
         running++;
         startedNanos = platform.nanoTime();
@@ -103,7 +118,13 @@ public final class StoreProbe {
         running--;
         last = new Round(table.name(), platform.nanoTime(), took);
         if (took != null) {
-            succeededNanos = platform.nanoTime();
+            long nowNanos = platform.nanoTime();
+            if (!isWithin(SHORTEST_OUTAGE, askingSinceNanos)
+                    && !isWithin(took.multipliedBy(ROUNDS_IN_OUTAGE), askingSinceNanos)) {
+                regainedNanos = nowNanos;
+            }
+            askingSinceNanos = nowNanos;
+            succeededNanos = nowNanos;
         }
     }
 

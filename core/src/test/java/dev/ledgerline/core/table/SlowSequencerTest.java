@@ -81,6 +81,21 @@ class SlowSequencerTest {
         assertThat(sequencer()).isEqualTo("follower");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STUCK", "STORELESS"})
+    void afterAnOutageThatBothMetTheSequencerHasTwoSecondsToRecover(Health report) {
+        follower.store.failAlways(StoreStep::isWrite);
+        follower.reports.put("slow", report);
+        watch(12);
+
+        follower.store.heal();
+        watch(7);
+        assertThat(sequencer()).isEqualTo("slow");
+
+        watch(3);
+        assertThat(sequencer()).isEqualTo("follower");
+    }
+
     @Test
     void aFollowerThatIsAskedToSlowDownLeavesAStuckSequencerAlone() {
         follower.store.throttle();

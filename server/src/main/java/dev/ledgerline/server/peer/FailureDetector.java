@@ -1,6 +1,8 @@
 package dev.ledgerline.server.peer;
 
 import dev.ledgerline.core.cluster.Health;
+import java.io.EOFException;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -99,7 +101,7 @@ final class FailureDetector {
         private @Nullable Long heardNanos;
         private @Nullable Long silentSinceNanos;
         private @Nullable Long missedPingNanos;
-        private boolean refuses;
+        private boolean hasHungUp;
 
         private Peer(String address) {
             this.address = address;
@@ -121,11 +123,12 @@ final class FailureDetector {
             }
             silentSinceNanos = null;
             heardNanos = clock.getAsLong();
-            refuses = false;
+            hasHungUp = false;
         }
 
-        synchronized void refusedConnection() {
-            refuses = true;
+        /** For any request. A process that dies breaks its connections before it can refuse a new one. */
+        synchronized void failed(Throwable cause) {
+            hasHungUp |= cause instanceof SocketException || cause instanceof EOFException;
         }
 
         /** Completes within {@link #SILENCE}, and never exceptionally. */
@@ -140,7 +143,7 @@ final class FailureDetector {
 
         /** See {@link dev.ledgerline.core.cluster.Peers#suspicion}. */
         synchronized double suspicion() {
-            return refuses ? 1 : silenceNanos() / Math.max(patience.nanos(), common.nanos());
+            return hasHungUp ? 1 : silenceNanos() / Math.max(patience.nanos(), common.nanos());
         }
 
         synchronized boolean wasJustHeard() {
@@ -187,12 +190,14 @@ final class FailureDetector {
 
         /** A peer that keeps giving other replies is only slow if it leaves a ping waiting. */
         private synchronized Answer judge(@Nullable Answer reply, @Nullable Throwable failure, Duration limit) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             if (reply != null) {
                 heard();
+            } else if (cause != null) {
+                failed(cause);
             }
             boolean isOnlySlow =
-                    (failure instanceof CompletionException ? failure.getCause() : failure) instanceof TimeoutException
-                            && isAfter(heardNanos, clock.getAsLong() - limit.toNanos() / 2);
+                    cause instanceof TimeoutException && isAfter(heardNanos, clock.getAsLong() - limit.toNanos() / 2);
             Answer answer = reply != null ? reply : isOnlySlow ? new Answer(Health.SOUND, null) : Answer.NONE;
             if (answer.process() == Health.SILENT && limit.equals(SILENCE)) {
                 missedPingNanos = clock.getAsLong();

@@ -21,7 +21,6 @@ import dev.ledgerline.server.peer.FailureDetector.Answer;
 import dev.ledgerline.server.security.Tokens;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -279,11 +278,9 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** Has this request's outcome count as a sign of the peer's life or death. */
     private Request heeded(String address, Request request) {
         FailureDetector.Peer peer = detector.of(address);
-        return request.onResponseBegin(response -> peer.heard()).onRequestFailure((failed, cause) -> {
-            if (cause instanceof ConnectException) {
-                peer.refusedConnection();
-            }
-        });
+        return request.onResponseBegin(response -> peer.heard())
+                .onRequestFailure((failed, cause) -> peer.failed(cause))
+                .onResponseFailure((failed, cause) -> peer.failed(cause));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.ledgerline.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.ConnectException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class FailureDetectorTest {
 
     @Test
     void aRefusedConnectionCountsAtOnceAndUntilTheNextReply() {
-        peer.refusedConnection();
+        peer.failed(new ConnectException());
         assertThat(isSuspectedAfter(0)).isTrue();
         assertThat(peer.suspicion()).isZero();
     }

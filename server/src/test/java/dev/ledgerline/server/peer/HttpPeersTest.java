@@ -157,6 +157,25 @@ class HttpPeersTest {
     }
 
     @Test
+    void aPeerThatHangsUpAmidACallIsMissedAtOnce() {
+        String address = serve(Exchange::sendNoContent, Exchange::cutOff);
+
+        assertThatThrownBy(peers.call(address, "t", MESSAGE)::finish).isInstanceOf(PeerUnreachableException.class);
+
+        assertThat(peers.suspicion(address)).isEqualTo(1);
+    }
+
+    @Test
+    void soIsOneThatRefusesAPing() {
+        String address = serve(Exchange::sendNoContent, Exchange::sendNoContent);
+        peer.close();
+
+        assertThat(peers.health(address, "t")).isEqualTo(Health.SILENT);
+
+        assertThat(peers.suspicion(address)).isEqualTo(1);
+    }
+
+    @Test
     void aFrozenPeerIsGivenUp() throws IOException {
         try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             String address = "http://127.0.0.1:" + frozen.getLocalPort();

@@ -111,7 +111,8 @@ class ReportTest {
         add(RequestClass.COMMIT, 46_000, -2_000);
         add(RequestClass.COMMIT, 47_000, -2_000);
         add(RequestClass.COMMIT, 48_000, 100);
-        List<Observation> settled = List.of(seen.get(0).settledAt(1), seen.get(1).settledAt(3), seen.get(2).settledAt(2));
+        List<Observation> settled = List.of(
+                seen.get(0).settledAt(1), seen.get(1).settledAt(3), seen.get(2).settledAt(2));
         History overload = new History(new History.Header(RUN.table(), LoadSettings.overloaded(), 0), settled);
 
         assertThat(text(new Goodput(overload)::print)).contains("too late for their clients: 1");
