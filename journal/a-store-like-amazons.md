@@ -43,7 +43,7 @@ Each design had one run. All are in the history, from the commit "Pace a process
 - Exempting the log's writes was the first reading of "writes last". A refused slot then backed off for seconds while later slots, which wait for it, used the allowance.
 - One pace for both directions was not built: refused writes would have cut reads that the store was willing to serve.
 - MinIO answers `SlowDownRead` for good about an object that it cannot read. Counting each repeat let such objects hold all reads to 20 a second.
-- **Plans still wait for seconds**, with no read refused, and some were refused in two of the four runs. Each such wait was in the proof, and began beside the repair of a slot from its copy. That a late slot causes them is a guess from the log.
+- **Plans still wait for seconds**, though the store refused no read in the last three runs. In two of the four, 18 plans got `busy`. Each such wait was in the proof, and began beside the repair of a slot from its copy. That a late slot causes them is a guess from the log.
 - The slower growth has a price: two to seven seconds after the throttling, the commits' p99 was still 1 s, against 0.2 to 0.3 before.
 
 ## Ballast
