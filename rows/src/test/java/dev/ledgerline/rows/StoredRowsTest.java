@@ -1,5 +1,7 @@
 package dev.ledgerline.rows;
 
+import dev.ledgerline.core.cluster.members.StoreUpgrade;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -30,9 +32,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredRowsTest {
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "70efe6d1"})
-    void aTableOfFormat3OpensWholeAndGoesOn(String archive, @TempDir Path folder) throws IOException {
+    @CsvSource({"format-3,false", "70efe6d1,false", "3f34d537,false", "3f34d537,true"})
+    void anEarlierTableOpensWholeAndGoesOn(String archive, boolean isSwitched, @TempDir Path folder) throws IOException {
         unzip(archive, folder);
+        if (isSwitched) {
+            StoreUpgrade.run(Stores.open(folder.resolve("store").toString()), true);
+        }
         try (TestCluster cluster = new TestCluster(folder)) {
             TableClient table = cluster.client.table("t").withDeletionVectors();
             StringWriter merged = new StringWriter();
@@ -53,8 +58,8 @@ class StoredRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-3", "70efe6d1"})
-    void aBackupOfFormat3IsRecoveredWhole(String archive, @TempDir Path folder) throws IOException {
+    @ValueSource(strings = {"format-3", "70efe6d1", "3f34d537"})
+    void anEarlierBackupIsRecoveredWhole(String archive, @TempDir Path folder) throws IOException {
         unzip(archive, folder);
         try (TestCluster cluster =
                         new TestCluster(folder, folder.resolve("empty").toString());

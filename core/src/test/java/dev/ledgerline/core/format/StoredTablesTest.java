@@ -1,5 +1,6 @@
 package dev.ledgerline.core.format;
 
+import dev.ledgerline.core.catalog.FormatMark;
 import static dev.ledgerline.core.format.SampleHistory.NEWEST;
 import static dev.ledgerline.core.format.SampleHistory.OLDEST;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
@@ -161,6 +162,24 @@ class StoredTablesTest {
                     .filteredOn(name -> name.endsWith("/fence") && !before.contains(name))
                     .extracting(name -> Envelope.formatOf(store.read(name)))
                     .containsExactly(4);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("tables")
+    void inASwitchedStoreTheTableGoesOnInFormat5(MemoryStore store) {
+        new FormatMark(store).create();
+        try (SampleTable sample = SampleTable.open(store)) {
+            Merges merges = sample.table().merges();
+            String merge = merges.list().get(0).id();
+            sample.putResult(merge, 1, List.of());
+            assertThat(merges.commit(merge)).isEqualTo(NEWEST + 1);
+        }
+
+        try (SampleTable later = SampleTable.open(store)) {
+            assertThat(TableFixture.logOf(later.table()).current().format()).isEqualTo(5);
+            assertThat(later.plan(NEWEST, "TRUE")).isEqualTo(linesAt(NEWEST));
+            assertThat(later.table().verify().problems()).isEmpty();
         }
     }
 

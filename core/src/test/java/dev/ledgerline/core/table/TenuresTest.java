@@ -113,6 +113,20 @@ class TenuresTest {
                 .isFalse();
     }
 
+    /** Whoever has revoked it may have served the slot in flight. */
+    @Test
+    void aReadDoesNotRestOnTheWordOfARevokedTerm() {
+        List<Long> served = new ArrayList<>();
+        sequencer.pauseAt(Kind.CREATED.of("/log/"), () -> {
+            cluster.endLastTerm();
+            served.add(sequencer.version());
+        });
+
+        sequencer.append(1);
+
+        assertThat(served).containsExactly(3L);
+    }
+
     @Test
     void aQuietTableOfAnEndedTenureIsReadAtOnceAndWithoutAWrite() {
         sequencer.ledger.tidy();
