@@ -1,7 +1,5 @@
 package dev.ledgerline.rows;
 
-import dev.ledgerline.core.cluster.members.StoreUpgrade;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -13,6 +11,7 @@ import dev.ledgerline.core.backup.Copier;
 import dev.ledgerline.core.backup.Meter;
 import dev.ledgerline.core.backup.Recover;
 import dev.ledgerline.core.cache.Stores;
+import dev.ledgerline.core.cluster.members.StoreUpgrade;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.rows.command.PrintedFeed;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
@@ -24,6 +23,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredRowsTest {
     @ParameterizedTest
     @CsvSource({"format-3,false", "70efe6d1,false", "3f34d537,false", "3f34d537,true"})
-    void anEarlierTableOpensWholeAndGoesOn(String archive, boolean isSwitched, @TempDir Path folder) throws IOException {
+    void anEarlierTableOpensWholeAndGoesOn(String archive, boolean isSwitched, @TempDir Path folder)
+            throws IOException {
         unzip(archive, folder);
         if (isSwitched) {
             StoreUpgrade.run(Stores.open(folder.resolve("store").toString()), true);

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.format;
 
-import dev.ledgerline.core.catalog.FormatMark;
 import static dev.ledgerline.core.format.SampleHistory.NEWEST;
 import static dev.ledgerline.core.format.SampleHistory.OLDEST;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
@@ -13,6 +12,7 @@ import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.core.catalog.FormatMark;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Slot;
