@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -81,6 +82,40 @@ class CheckpointPipelineTest {
         finishCheckpoints();
         assertEveryIntervalHasARoot();
         assertEveryVersionIsRight();
+    }
+
+    @Test
+    void laterFoldsAreCompactedWhileTheCompactionOfEarlierOnesStalls() {
+        append(8 * INTERVAL);
+        finishCheckpoints();
+        CountDownLatch stalled = new CountDownLatch(1);
+        CompletableFuture<Void> mayGoOn = new CompletableFuture<>();
+        store.onEveryStep(step -> {
+            if (CREATE.of("runs/").test(step) && isMergingFiles() && stalled.getCount() > 0) {
+                stalled.countDown();
+                mayGoOn.join();
+            }
+        });
+        CompletableFuture<Void> compacting = start(ledger::compactDue);
+        while (stalled.getCount() > 0) {
+            LockSupport.parkNanos(1_000_000);
+        }
+
+        append(8 * INTERVAL);
+        finishCheckpoints();
+
+        while (table().log().head().peek().files().storedRuns() > 9 && !compacting.isDone()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        assertThat(compacting).isNotDone();
+        mayGoOn.complete(null);
+        compacting.join();
+        assertEveryVersionIsRight();
+    }
+
+    private static boolean isMergingFiles() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("mergeFiles")));
     }
 
     @Test

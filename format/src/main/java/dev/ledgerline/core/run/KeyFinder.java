@@ -83,6 +83,10 @@ final class KeyFinder {
         return probes;
     }
 
+    static boolean countsAsUse(long hash) {
+        return hash % PROBES_PER_USE == 0;
+    }
+
     boolean hasMore() {
         return locatedEnd > 0 || !postponed.isEmpty();
     }
@@ -141,7 +145,7 @@ final class KeyFinder {
 
     private void searchPart(int index, int from, int to) {
         probes += to - from;
-        PartFilters kept = Part.keptFilters(run.object(index), mayKeepFilters && hashes[from] % PROBES_PER_USE == 0);
+        PartFilters kept = Part.keptFilters(run.object(index), mayKeepFilters && countsAsUse(hashes[from]));
         if (!postponed.isEmpty() || (kept == null && run.object(index).lacksFilters())) {
             postpone(new Postponed(index, from, to));
             return;

@@ -72,7 +72,8 @@ public final class PathSearch {
     @SuppressWarnings("ReferenceEquality")
     private static KeyFinder locate(Runs runs, RunRef target, KeyBatch all, KeyBatch narrowed, Hits hits) {
         boolean isAlone = narrowed == all;
-        KeyFinder finder = new KeyFinder(runs.open(target), narrowed, hits, isAlone);
+        KeyFinder finder =
+                new KeyFinder(runs.open(target, KeyFinder.countsAsUse(all.hashes()[0])), narrowed, hits, isAlone);
         int probes = finder.locate();
         if (isAlone && all.size() <= FEW_KEYS) {
             runs.filterGroups().noteSearch(target, all.size(), probes);

@@ -79,6 +79,11 @@ public final class Runs {
 
     /** Reads nothing yet. */
     public Run open(RunRef ref) {
+        return open(ref, true);
+    }
+
+    /** @param isUse whether to tell the cache, which costs more than finding the run there */
+    Run open(RunRef ref, boolean isUse) {
         Run inline = ref.inlineRun();
         if (inline != null) {
             return inline;
@@ -90,7 +95,7 @@ public final class Runs {
         }
         // Finding an object's local copy costs more than reading a page from it, so plans share the open runs.
         Key key = new Key(ref.id(), store);
-        Run run = resources.cache().peek(key);
+        Run run = isUse ? resources.cache().peek(key) : resources.cache().glance(key);
         if (run == null || !run.ref().agreesWith(ref)) {
             run = new Run(ref, opener, openKeys(ref));
             resources.cache().put(key, run, bytes);

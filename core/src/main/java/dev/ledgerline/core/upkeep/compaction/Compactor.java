@@ -56,6 +56,9 @@ public final class Compactor {
     /** A checkpoint's runs are smaller, and their merges are too frequent to wait for those of larger ones. */
     private static final int NEWEST_RUN_ROWS = 4096;
 
+    private static final int NEWEST_JOBS_AT_ONCE = 3;
+    private static final int SHORT_JOB_ROWS = 1 << 15;
+
     /** Jobs that merge nothing go before a merge of fewer runs than this. */
     private static final int URGENCY_OF_QUICK_JOBS = 16;
 
@@ -89,6 +92,8 @@ public final class Compactor {
         REMOVALS,
         KEYS
     }
+
+    private record Place(Kind kind, int number) {}
 
     private record Job(Kind kind, List<RunId> inputs, long rows, Supplier<List<Relayout>> work) {
         Size lane() {
@@ -150,12 +155,25 @@ public final class Compactor {
         }
     }
 
-    private Map.@Nullable Entry<Kind, Runnable> nextSmallJob(Set<Kind> running) {
-        return dueJobs(Size.SMALL)
-                .filter(job -> !running.contains(job.kind()))
-                .findFirst()
-                .map(job -> Map.<Kind, Runnable>entry(job.kind(), () -> run(job)))
-                .orElse(null);
+    private Map.@Nullable Entry<Place, Runnable> nextSmallJob(Set<Place> taken, boolean isLate) {
+        for (Job job : dueJobs(Size.SMALL)
+                .filter(job -> !isLate || job.rows() <= SHORT_JOB_ROWS)
+                .toList()) {
+            for (int number = 0; number < placesFor(job.kind()); number++) {
+                Place place = new Place(job.kind(), number);
+                if (!taken.contains(place)) {
+                    // Now, since the next job may be chosen before this one has begun.
+                    unavailable.addAll(job.inputs());
+                    return Map.entry(place, () -> run(job));
+                }
+            }
+        }
+        return null;
+    }
+
+    /** A busy table folds dozens of runs during one merge of them, which mostly waits, and every commit asks each of them. */
+    private static int placesFor(Kind kind) {
+        return kind == Kind.NEWEST_FILES ? NEWEST_JOBS_AT_ONCE : 1;
     }
 
     private Stream<Job> dueJobs(Size lane) {

@@ -4,6 +4,7 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,8 +20,12 @@ final class SideBySide {
     private static final Duration POLL = Duration.ofMillis(10);
 
     interface Source<K> {
-        /** A job that is due, with its kind, which is not among {@code running}. */
-        Map.@Nullable Entry<K, Runnable> next(Set<K> running);
+        /**
+         * A job that is due, with its kind, which is not among {@code running}.
+         *
+         * @param isLate whether the round only waits for a slow job to end, so that this one must be short
+         */
+        Map.@Nullable Entry<K, Runnable> next(Set<K> running, boolean isLate);
     }
 
     private SideBySide() {}
@@ -33,24 +38,29 @@ final class SideBySide {
         Platform platform = storage.platform();
         long startNanos = platform.nanoTime();
         Map<K, Future<Boolean>> running = new LinkedHashMap<>();
+        Set<K> begunInTime = new HashSet<>();
         RuntimeException failure = null;
         boolean worked = false;
         do {
             try {
-                Map.Entry<K, Runnable> job =
-                        failure == null && platform.nanoTime() - startNanos < BEGIN_JOBS_FOR.toNanos()
-                                ? source.next(running.keySet())
-                                : null;
+                boolean isLate = platform.nanoTime() - startNanos >= BEGIN_JOBS_FOR.toNanos();
+                Map.Entry<K, Runnable> job = failure == null && !(isLate && begunInTime.isEmpty())
+                        ? source.next(running.keySet(), isLate)
+                        : null;
                 if (job != null) {
                     worked = true;
                     running.put(job.getKey(), storage.resources().cores().submitBlocking(() -> {
                         job.getValue().run();
                         return true;
                     }));
+                    if (!isLate) {
+                        begunInTime.add(job.getKey());
+                    }
                 } else if (!running.isEmpty()) {
                     platform.sleep(POLL);
                 }
                 removeEnded(running);
+                begunInTime.retainAll(running.keySet());
             } catch (RuntimeException e) {
                 if (Thread.currentThread().isInterrupted()) {
                     throw e;
