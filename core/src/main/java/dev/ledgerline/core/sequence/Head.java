@@ -147,14 +147,9 @@ public final class Head {
         TableState known = peek();
         Entry.Fence term = known.sequencer();
         if (term != null && liveness.isInForce(term) && !check.isStopped()) {
-            long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
-            TableState likely = peek();
-            if (last >= 0 && likely.slot() >= last && term.equals(likely.sequencer())) {
-                Supplier<T> outcome = outcomeIfProven(work, likely, new Claim(term, LogCheck.lastOf(likely)));
-                if (outcome != null) {
-                    proven.accept(likely);
-                    return outcome.get();
-                }
+            Supplier<T> outcome = outcomeInTerm(work, known, term, proven);
+            if (outcome != null) {
+                return outcome.get();
             }
         }
         if (triesNextTerm && term != null && term.marked() && Trace.get(Phase.PROOF, () -> outlasts.test(term))) {
@@ -179,21 +174,37 @@ public final class Head {
         return work.apply(found);
     }
 
-    /** Works while the proof is made. If the sequencer's does not come, this process asks the store itself. */
-    private <T> @Nullable Supplier<T> outcomeIfProven(Function<TableState, T> work, TableState likely, Claim claim) {
-        SharedRead.Wait relayed = leads(likely) ? null : sequencersProof.apply(claim);
-        SharedRead.Wait proof = relayed == null ? proofs.begin(Purpose.READ, claim) : relayed;
+    /**
+     * Works while the proof is made. A follower asks the sequencer for its proof and its slots side by side, and asks the
+     * store itself if no proof comes. Null if the term is not shown to last.
+     */
+    private <T> @Nullable Supplier<T> outcomeInTerm(
+            Function<TableState, T> work, TableState known, Entry.Fence term, Consumer<TableState> proven) {
+        SharedRead.Wait relayed = leads(known) ? null : sequencersProof.apply(new Claim(term, LogCheck.lastOf(known)));
+        SharedRead.Wait proof = relayed;
         try {
+            long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
+            TableState likely = peek();
+            if (last < 0 || likely.slot() < last || !term.equals(likely.sequencer())) {
+                return null;
+            }
+            Claim claim = new Claim(term, LogCheck.lastOf(likely));
+            proof = relayed == null ? proofs.begin(Purpose.READ, claim) : relayed;
             Supplier<T> outcome = outcomeOf(work, likely);
-            boolean holds = Trace.get(
-                    Phase.PROOF,
-                    () -> proof.await()
-                            || (relayed != null
-                                    && proofs.begin(Purpose.READ, claim).await()));
-            return holds ? outcome : null;
+            if (!awaitProof(proof) && (relayed == null || !awaitProof(proofs.begin(Purpose.READ, claim)))) {
+                return null;
+            }
+            proven.accept(likely);
+            return outcome;
         } finally {
-            proof.cancel();
+            if (proof != null) {
+                proof.cancel();
+            }
         }
+    }
+
+    private static boolean awaitProof(SharedRead.Wait proof) {
+        return Trace.get(Phase.PROOF, proof::await);
     }
 
     /**

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a table's sequencer make a follower's {@link TermProof}, so that one series of requests serves the whole cluster.
- * They begin after the question has arrived there, and so after the read has here. Thread-safe.
+ * They begin after the question has arrived there, and so after the read has here. They are about the sequencer's last
+ * slot, so any later one that the read meets was confirmed later still. Thread-safe.
  */
 public final class SequencerProof {
     /** No answer about slots is this short. */
@@ -25,7 +26,7 @@ public final class SequencerProof {
     /** Longer than nearly any proof on a distant store. */
     private static final Duration PATIENCE = Duration.ofMillis(150);
 
-    /** After a proof that did not come, reads go straight to the store for this long. */
+    /** After a proof that did not come, reads of that term go straight to the store for this long. */
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     private final TableLog table;
@@ -35,7 +36,9 @@ public final class SequencerProof {
     private final Feed.Line line;
     private final Predicate<String> isOffered;
     private final SharedRead<Claim> calls;
-    private volatile long pausedUntilNanos;
+    private volatile @Nullable Miss lastMiss;
+
+    private record Miss(long term, long nanos) {}
 
     private SequencerProof(TableLog table, StoreProof storeProof, Feed.Line line, Predicate<String> isOffered) {
         this.table = table;
@@ -45,7 +48,6 @@ public final class SequencerProof {
         this.line = line;
         this.isOffered = isOffered;
         this.calls = io.share(this::ask, Claim::covers);
-        this.pausedUntilNanos = platform.nanoTime();
     }
 
     /** Has the table's reads ask a sequencer for whose address {@code isOffered} says that it takes such questions. */
@@ -55,11 +57,12 @@ public final class SequencerProof {
 
     /** For a follower that is known to be on this store. Returns no bytes unless the proof holds. */
     static byte[] answer(Head head, Feed.Question question) {
+        long confirmed = head.lastSlot();
         TableState newest = head.peek();
         Entry.Fence term = newest.sequencer();
         boolean holds = term != null
                 && term.term() == question.term()
-                && newest.slot() >= question.after()
+                && newest.slot() >= Math.max(confirmed, question.after())
                 && head.proof()
                         .begin(TermProof.Purpose.READ, new Claim(term, LogCheck.lastOf(newest)))
                         .await();
@@ -68,8 +71,11 @@ public final class SequencerProof {
 
     /** Null if this process must ask the store itself. */
     private SharedRead.@Nullable Wait begin(Claim claim) {
+        Miss miss = lastMiss;
+        boolean isPaused =
+                miss != null && miss.term == claim.term().term() && platform.nanoTime() - miss.nanos < PAUSE.toNanos();
         boolean mayAsk = isOffered.test(claim.term().address())
-                && platform.nanoTime() - pausedUntilNanos >= 0
+                && !isPaused
                 && !table.log().binding().hasEnded();
         return mayAsk ? io.newWait(SharedRead.Haste.RELAYED).require(calls, claim) : null;
     }
@@ -82,7 +88,7 @@ public final class SequencerProof {
                 PATIENCE);
         boolean holds = Arrays.equals(answer, HOLDS);
         if (!holds) {
-            pausedUntilNanos = platform.nanoTime() + PAUSE.toNanos();
+            lastMiss = new Miss(term, platform.nanoTime());
         }
         return holds;
     }

@@ -240,6 +240,7 @@ final class Cluster implements AutoCloseable {
         final Ledger ledger;
         Link link = Delivery::arrive;
         Link feedLink = Delivery::arrive;
+        Link proofLink = Delivery::arrive;
         Link complaintLink = lost -> new byte[0];
 
         /** If set, it makes the calls in the place of {@link #link}, and need not wait for them. */
@@ -377,7 +378,8 @@ final class Cluster implements AutoCloseable {
 
             feedPatience = patience;
             try {
-                return feedLink.carry(() -> at(peer).slotsAfter(table, question));
+                Link way = question.isForProof() ? proofLink : feedLink;
+                return way.carry(() -> at(peer).slotsAfter(table, question));
             } catch (SimulatedCrash | NoSuchElementException dead) {
                 return new byte[0];
             }

@@ -79,6 +79,7 @@ class FeedRacesTest {
 
     @Test
     void aPlanThatRanAheadOfAFailedProofIsComputedAgain() {
+        follower.isOfferedProofs = false;
         cluster.start().append(2);
         List<Long> planned = new ArrayList<>();
         long served = follower.table().readingAhead(At.newest(), view -> {

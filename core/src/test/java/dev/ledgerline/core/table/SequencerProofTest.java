@@ -3,15 +3,16 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,23 +44,57 @@ class SequencerProofTest {
     }
 
     @Test
-    void aTakeoverBetweenTheSlotsAndTheProofIsFound() {
-        onProof(delivery -> {
+    void aTakeoverWhileTheQuestionIsOnItsWayIsFound() {
+        follower.proofLink = delivery -> {
             cluster.start().append(1);
             return delivery.arrive();
-        });
+        };
 
         assertThat(follower.version()).isEqualTo(3);
     }
 
     @Test
-    void soIsTheLossOfTheSlotToBeServedAndOfItsCopy() {
+    void aPlanThatRanAheadOfAProofThatNeverCameIsComputedAgain() {
+        cluster.start().append(1);
+        follower.proofLink = lost -> new byte[0];
+        List<Long> planned = new ArrayList<>();
+
+        follower.table().readingAhead(At.newest(), view -> planned.add(view.version()));
+
+        assertThat(planned).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void theProofIsAskedForBeforeTheSlotsHaveCome() {
+        List<StoreStep> ofSequencer = sequencer.store.recordSteps();
+        List<StoreStep> beforeSlots = new ArrayList<>();
+        follower.feedLink = delivery -> {
+            beforeSlots.addAll(ofSequencer);
+            return delivery.arrive();
+        };
+
+        assertThat(follower.version()).isEqualTo(2);
+
+        assertThat(beforeSlots).isNotEmpty().isEqualTo(ofSequencer);
+    }
+
+    @Test
+    void theProofIsOfTheSequencersLastSlotThoughTheFollowerLacksIt() {
+        sequencer.append(1);
+        cluster.store.objects().delete(cluster.objects(cluster.slotName(state().slot())));
+        cluster.store.objects().delete(cluster.copies());
+
+        assertRefused(ErrorCode.CORRUPT, follower::version);
+    }
+
+    @Test
+    void theLossOfTheSlotToBeServedAndOfItsCopyIsFound() {
         List<String> last = cluster.objects(cluster.slotName(state().slot()));
-        onProof(delivery -> {
+        follower.proofLink = delivery -> {
             cluster.store.objects().delete(last);
             cluster.store.objects().delete(cluster.copies());
             return delivery.arrive();
-        });
+        };
 
         assertRefused(ErrorCode.CORRUPT, follower::version);
     }
@@ -67,10 +102,10 @@ class SequencerProofTest {
     @Test
     void aSlotThatIsLostAloneIsPutBackBeforeItIsServed() {
         List<String> last = cluster.objects(cluster.slotName(state().slot()));
-        onProof(delivery -> {
+        follower.proofLink = delivery -> {
             cluster.store.objects().delete(last);
             return delivery.arrive();
-        });
+        };
 
         assertThat(follower.version()).isEqualTo(2);
         assertThat(cluster.store.objects().names()).containsAll(last);
@@ -81,19 +116,21 @@ class SequencerProofTest {
         byte[] slots = ask(state().slot(), follower.ledger.members().id(), false);
         cluster.start().append(1);
         follower.feedLink = delivery -> slots;
+        follower.proofLink = follower.feedLink;
 
         assertThat(follower.version()).isEqualTo(3);
     }
 
     @Test
     void withoutAProofTheFollowerChecksForItselfAndAsksAgainLater() {
-        onProof(lost -> new byte[0]);
+        follower.proofLink = lost -> new byte[0];
         List<StoreStep> steps = follower.store.recordSteps();
 
         assertThat(List.of(follower.version(), follower.version())).containsOnly(2L);
         assertThat(steps).noneMatch(Kind.LIST.of(""));
         assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(8);
 
+        follower.proofLink = Cluster.Delivery::arrive;
         cluster.clock.advance(Duration.ofSeconds(1));
         assertThat(follower.version()).isEqualTo(2);
         assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(8);
@@ -123,11 +160,5 @@ class SequencerProofTest {
 
     private TableState state() {
         return sequencer.table().log().head().peek();
-    }
-
-    /** The next read's second question is the one for its proof. */
-    private void onProof(Cluster.Link link) {
-        AtomicInteger questions = new AtomicInteger();
-        follower.feedLink = delivery -> questions.incrementAndGet() == 2 ? link.carry(delivery) : delivery.arrive();
     }
 }

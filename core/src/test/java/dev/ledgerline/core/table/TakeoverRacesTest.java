@@ -238,6 +238,7 @@ class TakeoverRacesTest {
 
     @Test
     void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
+        follower.isOfferedProofs = false;
         Entry.Fence rival =
                 Entry.Fence.of(new Term(7, start.sequencer().tenure()), "sequencer", true, start.termOrdinal() + 1);
         Log log = follower.table().log().log();
