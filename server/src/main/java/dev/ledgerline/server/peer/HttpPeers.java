@@ -229,7 +229,7 @@ public final class HttpPeers implements Peers, AutoCloseable {
         }
     }
 
-    /** A read asks for slots first, so this is never older than that answer. */
+    /** As of its last answer. One that has since been replaced by 0.4.0 refuses the question, which is no proof. */
     @Override
     public boolean offersProofs(String address) {
         return offeringProofs.contains(address);
