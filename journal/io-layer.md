@@ -95,8 +95,8 @@ A process sends its calls to S3 through one scheduler. Each call has a class, an
 | --- | --- | --- | --- |
 | log | writes of slots, and the small reads that find the log's end | 128 | 3 s |
 | foreground | what a request or a command waits for, including checkpoints and copies of small runs, such as a merge's results | 80 | 2 min |
-| fill ahead | copies of larger runs to the local disk | 48 | 30 s |
-| upkeep | compaction and cleanup | 48 | 2 min |
+| fill ahead | copies of larger runs to the local disk | 48, or up to 72 beside the calls of its table's log | 30 s |
+| upkeep | compaction and cleanup | the same | 2 min |
 
 Each call holds a thread, so a small `--memory` allows fewer: 48, 30 and 18 at 256 MiB.
 
@@ -105,7 +105,7 @@ has had no answer for 150 ms, but for one call, and after half a second the clas
 place is for calls outside all tables.
 
 **Hedging.** Reads, listings and uploads of the first two classes are sent again if they take longer than 95% of recent
-ones, up to three times. The log's writes are sent again sooner, at a quarter more than their median. The first answer counts. Calls of more than 1 MiB are sent once. The budget for hedges is
+ones, up to three times. The log's writes are sent again sooner, at a quarter more than their median. The first answer counts. Calls of more than 1 MiB are sent once. A small foreground read is sent twice at once while the budget is half full. The budget for hedges is
 5% of the answered calls plus five a second, and a store that
 answers nothing earns none. The log's writes have a budget of their own, with 12 a second. A hedged write that is refused reads the object, since it may have met its twin.
 

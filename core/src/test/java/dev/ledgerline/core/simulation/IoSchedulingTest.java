@@ -107,6 +107,21 @@ class IoSchedulingTest {
     }
 
     @Test
+    void aBusyLogLeavesConnectionsToItsTablesBackgroundWork() {
+        List<IoClass> begun = new ArrayList<>();
+        run(() -> {
+            for (IoClass ioClass : List.of(IoClass.LOG, IoClass.UPKEEP)) {
+                for (int i = 0; i < 50; i++) {
+                    platform.start(() -> ioClass.run(() -> io.once("t", 0, () -> begun.add(ioClass) && pass(100))));
+                }
+                pass(1);
+            }
+        });
+
+        assertThat(begun).filteredOn(IoClass.UPKEEP::equals).hasSize(22);
+    }
+
+    @Test
     void theLogsOfManyBusyTablesOnASlowStoreDoNotStarveTheForeground() {
         run(() -> {
             for (int i = 0; i < 40 * 6; i++) {

@@ -299,7 +299,8 @@ final class Connections {
         return switch (place.ioClass) {
             case LOG -> place.share.table.isEmpty() ? most : most - 1 - place.share.heldByLog / LOG_CALLS_PER_FREE;
             case FOREGROUND -> heldBySilent + left * 5 / 8;
-            case FILL_AHEAD, UPKEEP -> heldBySilent + left * 3 / 8;
+            // A busy log alone can hold three eighths, and it is the one that needs compaction most.
+            case FILL_AHEAD, UPKEEP -> heldBySilent + Math.min(left * 3 / 8 + place.share.heldByLog, left * 9 / 16);
         };
     }
 }

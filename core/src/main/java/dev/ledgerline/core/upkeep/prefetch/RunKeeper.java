@@ -44,7 +44,7 @@ public final class RunKeeper {
     /** A generous guess at an entry with its share of the filter. */
     private static final int ENTRY_BYTES = 48;
 
-    private static final int FETCHED_AT_ONCE = 16;
+    private static final int FEWEST_FETCHED_AT_ONCE = 16;
     private static final int BORROWED_AT_ONCE = 4;
     private static final int SMALL_THINGS_AT_ONCE = 32;
 
@@ -140,7 +140,7 @@ public final class RunKeeper {
     /** Fetches the first, and those like it that follow. */
     private void fetchSome(List<Wanted> missing, int copies, Holdings holdings) {
         Wanted first = missing.get(0);
-        int indexesAtOnce = copies == 1 ? FETCHED_AT_ONCE : BORROWED_AT_ONCE;
+        int indexesAtOnce = copies == 1 ? fetchedAtOnce() : BORROWED_AT_ONCE;
         List<Wanted> together = missing.stream()
                 .takeWhile(each -> each.need() == first.need() && isSmall(each) == isSmall(first))
                 .limit(isSmall(first) ? SMALL_THINGS_PER_ROUND : first.need() == Need.INDEX ? indexesAtOnce : 1)
@@ -148,7 +148,7 @@ public final class RunKeeper {
         // Plans are asking for the small things already, and would only fetch them themselves. So would a merge's
         // commit.
         IoClass ioClass = isSmall(first) ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
-        int atOnce = !isCached ? 1 : isSmall(first) ? SMALL_THINGS_AT_ONCE : FETCHED_AT_ONCE;
+        int atOnce = !isCached ? 1 : isSmall(first) ? SMALL_THINGS_AT_ONCE : fetchedAtOnce();
         ioClass.run(() -> storage.resources().cores().forEachBlocking(together, atOnce, each -> {
             boolean succeeded = false;
             try {
@@ -157,6 +157,11 @@ public final class RunKeeper {
                 holdings.note(each, copies, succeeded);
             }
         }));
+    }
+
+    /** Each moves only about 22 MB a second from a distant store. */
+    private int fetchedAtOnce() {
+        return Math.max(FEWEST_FETCHED_AT_ONCE, storage.resources().io().mostCalls() / 4);
     }
 
     private static boolean isSmall(Wanted wanted) {
