@@ -51,7 +51,7 @@ class ChecksUnderLoadTest {
         DistantLoad.Result result = DistantLoad.run(coordinators);
 
         assertThat(result.getsPerSecond()).as("%s", result).isLessThanOrEqualTo(600);
-        assertThat(result.readP99()).as("%s", result).isLessThanOrEqualTo(70);
+        assertThat(result.readP99()).as("%s", result).isLessThanOrEqualTo(56);
     }
 
     private static Duration latency(StoreStep step) {
