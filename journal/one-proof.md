@@ -81,3 +81,23 @@ Other work overloaded the machine from the second run on, as MinIO's own times s
 | Each, with one proof | 74 | 704 | 70 | 222 | 181/372 |
 
 The first row is at 71 ms already, and the simulation adds 3.
+
+## With tenures
+
+A read now asks four questions, and a write one after its PUT. The requests that this frees go to a read's first look, which is where they buy most.
+With three coordinators, in simulated time as above:
+
+| After a write | A read | Beside a write | GETs a second | Reads | Commits |
+| --- | --- | --- | --- | --- | --- |
+| 0.125; 0.5 | 0.4; 0.5 | 1; 1.25 | 499 | 37/59 | 78/142 |
+| 0.2; 0.5 | 0.2; 0.35 | 1.25; 1.25 | 579 | 31/51 | 78/141 |
+| 0.2; 0.5 | 0.2; 0.4 | 1.5; 1.25 | 554 | 32/51 | 79/154 |
+
+The last is kept, with 1.25 beside a write. A smaller model of the same queues tried spacings that grow with each read of a waiter, and ones that shrink. At equal numbers of GETs, all were within 2 ms at the p99.
+
+**The proof beside the slots.** A follower used to ask for its proof once it had the sequencer's slots, and had applied them. It now sends both questions at once, which takes a call between peers and four wake-ups of threads off the read's path.
+The proof is then of the sequencer's last slot when that question arrives. A later slot that the read meets was confirmed later still, which is the argument by which a backlog of reads already shares a proof.
+The simulation's peers answer at once, so it shows no gain, and the change was not timed alone.
+
+**A wrong guess.** At ten times the rates, all plans of some 60 ms would end together, 100 to 130 ms after the first. That looked like the wider spacing for scarce connections.
+But in simulation neither that load nor 120 slow foreground calls made them scarce. Commits went on meanwhile, and the followers were mostly proving for themselves, so the wait is probably for the sequencer's slots. It was not found.
