@@ -1,10 +1,11 @@
 """What scans read, and how they reach other libraries."""
 
 import operator
+import pickle
 import random
 import threading
 import unittest
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from datetime import timedelta, timezone
 from typing import Any
 from unittest import mock
@@ -20,7 +21,7 @@ from samples import EVERY_TYPE, SCALARS
 
 import ledgerline
 from ledgerline import _checksums, _folder
-from ledgerline._requests import side_by_side
+from ledgerline._requests import Job, results_of
 
 IDS = pa.schema([("id", pa.int64())])
 GROUP_ROWS = 20_000
@@ -55,9 +56,9 @@ class ScanTest(rig.Cluster):
         self.reads: list[tuple[object, int]] = []
         plain = _folder._LocalFile.read
 
-        def counting(file: _folder._LocalFile, ranges: Sequence[range]) -> list[memoryview]:
-            self.reads.append((file, sum(map(len, ranges))))
-            return plain(file, ranges)
+        def counting(file: _folder._LocalFile, wanted: range) -> memoryview:
+            self.reads.append((file, len(wanted)))
+            return plain(file, wanted)
 
         self.enterContext(mock.patch.object(_folder._LocalFile, "read", counting))
 
@@ -175,6 +176,14 @@ class ScanTest(rig.Cluster):
         self.assertEqual(ds.Scanner.from_dataset(dataset.filter(few)).count_rows(), 3)
         self.assertEqual(dataset.join(ds.dataset(pa.table({"id": [7]})), "id", join_type="inner").count_rows(), 1)
 
+    def test_a_pickled_scan_keeps_its_version(self) -> None:
+        table = self.new_table(IDS)
+        table.append(pa.table({"id": [1, 2]}))
+        scan = table.scan("id > 1")
+        saved = pickle.dumps((scan, scan.to_dataset()))
+        table.append(pa.table({"id": [3]}))
+        self.assertEqual([ids(each) for each in pickle.loads(saved)], [[2], [2]])
+
     def test_a_tag_or_a_time_names_the_version(self) -> None:
         table = self.new_table(IDS)
         table.append(pa.table({"id": [1]}))
@@ -195,7 +204,8 @@ class RequestsTest(unittest.TestCase):
         released, stalls = threading.Event(), [True]
         self.addCleanup(released.set)
 
-        def read() -> str:
-            return "late" if stalls and stalls.pop() and not released.wait(60) else "prompt"
+        def read(opened: str) -> str:
+            return "late" if stalls and stalls.pop() and not released.wait(60) else f"{opened} and read"
 
-        self.assertEqual(side_by_side([(lambda: "other", 1), (read, 1)], "a file"), ["other", "prompt"])
+        jobs = [Job("a", [(lambda none: "other", 1)]), Job("b", [(lambda none: "opened", 0), (read, 1)])]
+        self.assertEqual(results_of(jobs), ["other", "opened and read"])

@@ -5,8 +5,9 @@ import functools
 import os
 import threading
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from typing import cast
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -15,6 +16,7 @@ from ._checksums import BLOCK_BYTES, REMEDY, block_sums_of, damaged, footer_star
 from ._crc32c import crc32c
 from ._folder import OpenFile, is_remote, open_folder, s3_settings, store_errors
 from ._identity import require_identity
+from ._requests import Job, SideBySide, results_of
 from ._spares import folders_of
 from .errors import CorruptError, LedgerlineError
 from .records import DataFile
@@ -25,29 +27,77 @@ _FIRST_READ_BYTES = (64 << 10, 1 << 20)
 _GAP_BYTES = 256 << 10
 """Fetching so many needless bytes from S3 costs less than another request."""
 _REQUEST_BYTES = 2 << 20
+_MOST_AT_ONCE = 80
+_MOST_BYTES_AT_ONCE = 32 << 20
 _KEPT_FOOTER_BYTES = 16 << 20
 
 
-def first_read_bytes(entry: DataFile) -> int:
-    """An entry's own checksum can be tested only on the whole file. Otherwise this is likely to hold the footer."""
-    if entry.size <= _WHOLE_BYTES or entry.crc32c is not None:
-        return entry.size
-    return min(max(_FIRST_READ_BYTES[0], entry.size // 128), _FIRST_READ_BYTES[1])
+def _first_read(size: int) -> range:
+    """It is likely to hold the footer."""
+    least, most = _FIRST_READ_BYTES
+    return range(0 if size <= _WHOLE_BYTES else size - min(max(least, size // 128), most), size)
+
+
+class _Place:
+    """Where an entry's file lies. Delta may have deleted an imported one since the plan, which then has a spare."""
+
+    def __init__(self, entry: DataFile, location: str) -> None:
+        self.entry = entry
+        self.name = f"{entry.root or location}/{entry.path}"
+        self._folders = folders_of(entry.root, location)
+        self.is_remote = any(map(is_remote, self._folders))
+        self._file: OpenFile | None = None
+
+    def job(self, wanted: range) -> Job:
+        opening = [] if self._file else [(self._open, 0)]
+        return Job(self.name, [*opening, (lambda unused: self._read(wanted), len(wanted))])
+
+    def read(self, ranges: Sequence[range]) -> list[memoryview]:
+        if self.is_remote:
+            return results_of([self.job(each) for each in ranges])
+        with store_errors(self.name):
+            return [cast(memoryview, self._read(each)) for each in ranges]
+
+    def _read(self, wanted: range) -> memoryview | None:
+        if self._file:
+            # If it has been deleted or replaced, opening it again tells.
+            with suppress(OSError):
+                return self._file.read(wanted)
+        file = self._open()
+        return None if file is None else file.read(wanted)
+
+    def _open(self, unused: object = None) -> OpenFile | None:
+        try:
+            file = self._open_any()
+        except FileNotFoundError:
+            raise CorruptError(
+                f"{self.name} is missing. If this version is old, vacuum may have it. {REMEDY}"
+            ) from None
+        if file and file.size != self.entry.size:
+            raise CorruptError(f"{self.name} has {file.size} bytes, and was committed with {self.entry.size}. {REMEDY}")
+        self._file = file or self._file
+        return file
+
+    def _open_any(self) -> OpenFile | None:
+        planned, *spares = self._folders
+        try:
+            return open_folder(planned).open(self.entry.path)
+        except (OSError, LedgerlineError):
+            for folder in spares:
+                with suppress(OSError, LedgerlineError):
+                    return open_folder(folder).open(self.entry.path)
+            raise
 
 
 class CheckedFile:
-    """An entry's file, whose size, footer and identity have been tested. Threads may share it."""
+    """A file whose size, footer and identity have been tested. Threads may share it."""
 
-    def __init__(self, entry: DataFile, location: str) -> None:
-        self.name = f"{entry.root or location}/{entry.path}"
-        self._entry = entry
-        self._folders = folders_of(entry.root, location)
-        self._gap_bytes = _GAP_BYTES if any(map(is_remote, self._folders)) else 0
-        self._file = self._open()
-        self._end_start = entry.size
-        self._end = memoryview(b"")
-        self._fetch_end(entry.size - first_read_bytes(entry))
-        if entry.crc32c is not None and (found := crc32c(self._end)) != entry.crc32c:
+    def __init__(self, place: _Place, end: memoryview) -> None:
+        entry = place.entry
+        self.name = place.name
+        self._place = place
+        self._end, self._end_start = end, entry.size - len(end)
+        if entry.crc32c is not None and (found := crc32c(self[:])) != entry.crc32c:
             raise damaged(self.name, f"its crc32c is {found}, but it was committed with {entry.crc32c}")
         self._fetch_end(tail_start(self))
         self._sums = block_sums_of(self, self.name)
@@ -58,7 +108,7 @@ class CheckedFile:
         self._footer: pq.FileMetaData | None = None
 
     def __len__(self) -> int:
-        return self._entry.size
+        return self._place.entry.size
 
     def __getitem__(self, part: slice) -> memoryview:
         """For the tests of the tail, and so not tested itself."""
@@ -87,50 +137,16 @@ class CheckedFile:
 
     def stretches(self, ranges: Iterable[range]) -> list[tuple[int, memoryview]]:
         """Bytes that cover the ranges, in order, by where they start."""
-        requests = _requests_for(ranges, len(self), self._gap_bytes)
-        found = [(each.start, data) for each, data in zip(requests, self._read(requests), strict=True)]
+        requests = _requests_for(ranges, len(self), _GAP_BYTES if self._place.is_remote else 0)
+        found = [(each.start, data) for each, data in zip(requests, self._place.read(requests), strict=True)]
         if self._sums:
             self._sums.require_match(found)
         return found
 
     def _fetch_end(self, start: int) -> None:
         if start < self._end_start:
-            parts = self._read(_cut(range(start, self._end_start)))
-            self._end = parts[0] if len(parts) == 1 and not self._end else memoryview(b"".join([*parts, self._end]))
+            self._end = memoryview(b"".join([*self._place.read(_cut(range(start, self._end_start))), self._end]))
             self._end_start = start
-
-    def _read(self, ranges: list[range]) -> list[memoryview]:
-        with store_errors(self.name):
-            try:
-                return self._file.read(ranges)
-            except OSError:
-                # It may have been deleted or replaced since it was opened, and an imported one has a spare.
-                if self._end_start == len(self) and len(self._folders) == 1:
-                    raise
-                self._file = self._open()
-                return self._file.read(ranges)
-
-    def _open(self) -> OpenFile:
-        with store_errors(self.name):
-            try:
-                file = self._open_any()
-            except FileNotFoundError:
-                raise CorruptError(
-                    f"{self.name} is missing. If this version is old, vacuum may have it. {REMEDY}"
-                ) from None
-        if file.size != len(self):
-            raise CorruptError(f"{self.name} has {file.size} bytes, and was committed with {len(self)}. {REMEDY}")
-        return file
-
-    def _open_any(self) -> OpenFile:
-        planned, *spares = self._folders
-        try:
-            return open_folder(planned).open(self._entry.path)
-        except (OSError, LedgerlineError):
-            for folder in spares:
-                with suppress(OSError, LedgerlineError):
-                    return open_folder(folder).open(self._entry.path)
-            raise
 
 
 def _requests_for(ranges: Iterable[range], size: int, gap_bytes: int) -> list[range]:
@@ -196,25 +212,53 @@ class _KeptFiles:
         self._files: OrderedDict[object, CheckedFile] = OrderedDict()
         self._bytes = 0
 
-    def open(self, entry: DataFile, location: str) -> CheckedFile:
-        if first_read_bytes(entry) == entry.size or not is_remote(entry.root or location):
-            return CheckedFile(entry, location)
-        key = entry.root, location, entry.path, entry.size, entry.modification_time, s3_settings()
+    def find(self, place: _Place) -> CheckedFile | None:
         with self._lock:
-            if key in self._files:
+            if (key := self._key(place)) in self._files:
                 self._files.move_to_end(key)
-                return self._files[key]
-        file = CheckedFile(entry, location)
+            return self._files.get(key)
+
+    def offer(self, place: _Place, file: CheckedFile) -> None:
         with self._lock:
-            if file.has_checksums and self._files.setdefault(key, file) is file:
+            if file.has_checksums and not file.is_whole and self._files.setdefault(self._key(place), file) is file:
                 self._bytes += file.held_bytes
             while self._bytes > _KEPT_FOOTER_BYTES:
                 self._bytes -= self._files.popitem(last=False)[1].held_bytes
-        return file
+
+    @staticmethod
+    def _key(place: _Place) -> object:
+        return place.name, place.entry.size, place.entry.modification_time, place.entry.crc32c, s3_settings()
 
 
-def open_checked(entry: DataFile, location: str) -> CheckedFile:
-    return _kept_files(os.getpid()).open(entry, location)
+def open_each(entries: Iterable[DataFile], location: str, first_at_once: int) -> Iterator[tuple[DataFile, CheckedFile]]:
+    """Those on S3 come as they arrive. More are underway at once with each that is taken."""
+    kept, running = _kept_files(os.getpid()), SideBySide()
+    underway: dict[Job, _Place] = {}
+    at_once, held_bytes = first_at_once, 0
+
+    def arrived() -> tuple[DataFile, CheckedFile]:
+        nonlocal at_once, held_bytes
+        job = running.take()
+        place, end = underway.pop(job), job.result()
+        at_once, held_bytes = min(_MOST_AT_ONCE, at_once + 1), held_bytes - len(end)
+        file = CheckedFile(place, end)
+        kept.offer(place, file)
+        return place.entry, file
+
+    for entry in entries:
+        place, first = _Place(entry, location), _first_read(entry.size)
+        if not place.is_remote:
+            yield entry, CheckedFile(place, *place.read([first]))
+        elif first.start and (known := kept.find(place)) is not None:
+            yield entry, known
+        else:
+            job = place.job(first)
+            underway[job], held_bytes = place, held_bytes + len(first)
+            running.start(job)
+            while len(underway) >= at_once or held_bytes >= _MOST_BYTES_AT_ONCE:
+                yield arrived()
+    while underway:
+        yield arrived()
 
 
 @functools.cache

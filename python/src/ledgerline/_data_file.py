@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._checked_file import open_checked
+from ._checked_file import CheckedFile, open_each
 from ._checksums import REMEDY
 from ._conform import from_stored
 from ._footer import Layout, byte_range
@@ -52,9 +52,9 @@ class OpenDataFile:
 
     _last_layout: Layout | None = None
 
-    def __init__(self, entry: DataFile, location: str) -> None:
+    def __init__(self, entry: DataFile, file: CheckedFile) -> None:
         self.entry = entry
-        self._file = open_checked(entry, location)
+        self._file = file
         with self._errors():
             self.footer = self._file.footer()
             layout = OpenDataFile._last_layout
@@ -178,7 +178,7 @@ def read(
     not_in: DataFile | None = None,
 ) -> pa.Table:
     """All of a file. Leaves out the rows that `not_in`, another entry of the same file, has too."""
-    file, projection = OpenDataFile(entry, location), Projection(columns, partition_by)
+    file, projection = OpenDataFile(*next(open_each([entry], location, 1))), Projection(columns, partition_by)
     groups = range(len(file.group_rows))
     if not groups:
         return projection.schema.empty_table()

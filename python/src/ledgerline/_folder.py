@@ -1,10 +1,9 @@
 """A folder of data files: a directory, or a prefix on S3."""
 
-import functools
 import os
 import secrets
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
@@ -12,7 +11,6 @@ from typing import Protocol
 import pyarrow as pa
 from pyarrow import fs
 
-from ._requests import side_by_side
 from .errors import BadRequestError, BusyError, ForbiddenError, LedgerlineError, NotFoundError
 
 _ATTEMPTS = 3
@@ -31,14 +29,15 @@ class OpenFile(Protocol):
 
     size: int
 
-    def read(self, ranges: Sequence[range]) -> list[memoryview]:
-        """Exactly those bytes."""
+    def read(self, wanted: range) -> memoryview | None:
+        """Exactly those bytes, or None if the store's reply was cut off."""
 
 
 class Folder(Protocol):
     """Raises OSError. `store_errors` gives that a code."""
 
-    def open(self, path: str) -> OpenFile: ...
+    def open(self, path: str) -> OpenFile | None:
+        """None if the store's reply was cut off."""
 
     def create(self, path: str, content: bytes) -> None:
         """The file is whole and durable on return, and never visible in part."""
@@ -84,9 +83,9 @@ class _LocalFile:
         self._file = pa.OSFile(path)
         self.size: int = self._file.size()
 
-    def read(self, ranges: Sequence[range]) -> list[memoryview]:
-        found = [memoryview(self._file.read_at(len(each), each.start)) for each in ranges]
-        if list(map(len, found)) != list(map(len, ranges)):
+    def read(self, wanted: range) -> memoryview:
+        found = memoryview(self._file.read_at(len(wanted), wanted.start))
+        if len(found) < len(wanted):
             raise OSError("The file was cut short while it was read.")
         return found
 
@@ -128,19 +127,11 @@ class _Directory:
 
 
 class _S3File:
-    def __init__(self, client: fs.S3FileSystem, name: str) -> None:
-        def opened() -> pa.NativeFile | None:
-            file = client.open_input_file(name)
-            return file if file.size() or file.metadata().get("ETag") else None
+    def __init__(self, file: pa.NativeFile) -> None:
+        self._file = file
+        self.size: int = file.size()
 
-        [self._file] = side_by_side([(opened, 0)], name)
-        self._name = name
-        self.size: int = self._file.size()
-
-    def read(self, ranges: Sequence[range]) -> list[memoryview]:
-        return side_by_side([(functools.partial(self._get, each), len(each)) for each in ranges], self._name)
-
-    def _get(self, wanted: range) -> memoryview | None:
+    def read(self, wanted: range) -> memoryview | None:
         content = memoryview(pa.allocate_buffer(len(wanted))).cast("B")
         # A reply without a body counts as all the bytes that were asked for, but overwrites none.
         mark = secrets.token_bytes(min(len(wanted), _MARK_BYTES))
@@ -158,8 +149,9 @@ class _S3Folder:
         self._s3 = _s3_client(*self._settings, 0)
         self._prefix = prefix
 
-    def open(self, path: str) -> OpenFile:
-        return _S3File(_s3_client(*self._settings, hash(path) % _S3_CLIENTS), f"{self._prefix}/{path}")
+    def open(self, path: str) -> OpenFile | None:
+        file = _s3_client(*self._settings, hash(path) % _S3_CLIENTS).open_input_file(f"{self._prefix}/{path}")
+        return _S3File(file) if file.size() or file.metadata().get("ETag") else None
 
     def create(self, path: str, content: bytes) -> None:
         for variable in ("LEDGERLINE_S3_SSE", "LEDGERLINE_S3_SSE_KMS_KEY_ID"):

@@ -2,22 +2,22 @@
 
 import functools
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._checked_file import first_read_bytes
+from ._checked_file import open_each
 from ._condition import Condition
 from ._data_file import OpenDataFile, Projection
 from ._folder import is_remote
 from ._schema import Column
 from .records import DataFile
 
-_OPEN_FILES = 64
-_OPEN_BYTES = 16 << 20
+_FIRST_OPEN_FILES = 40
+_MOST_BATCHES_AHEAD = 128
 _REMOTE_THREADS = 48
 _BATCH_BYTES = 8 << 20
 """Of decoded rows, as are the next two."""
@@ -51,21 +51,31 @@ class Reader:
 
     def read(self, files: Iterable[DataFile], *, wants_all: bool) -> Iterator[pa.Table]:
         """Unless the caller wants all rows, it reads further ahead only as more are taken."""
-        openers = ThreadPoolExecutor(_OPEN_FILES if self._is_remote else 1, "ledgerline-open")
-        readers = ThreadPoolExecutor(_REMOTE_THREADS if self._is_remote else pa.cpu_count(), "ledgerline-read")
-        try:
-            opened = _ahead(openers, self._parts_of, files, first_read_bytes, _OPEN_BYTES, _OPEN_BYTES)
-            batches = _batches((part for parts in opened for part in parts), _BATCH_FILES if wants_all else 1)
-            first_bytes = _MOST_BYTES_AHEAD if wants_all else _FIRST_BYTES_AHEAD
-            for rows in _ahead(readers, self._rows_of, batches, _bytes_of, first_bytes, _MOST_BYTES_AHEAD):
-                if rows is not None:
-                    yield rows
-        finally:
-            for threads in (openers, readers):
-                threads.shutdown(wait=False, cancel_futures=True)
+        threads = ThreadPoolExecutor(_REMOTE_THREADS if self._is_remote else pa.cpu_count(), "ledgerline-read")
+        underway: deque[tuple[Future[pa.Table | None], int]] = deque()
+        held_bytes, allowed_bytes = 0, _MOST_BYTES_AHEAD if wants_all else _FIRST_BYTES_AHEAD
 
-    def _parts_of(self, entry: DataFile) -> list[_Part]:
-        file = OpenDataFile(entry, self._location)
+        def taken() -> list[pa.Table]:
+            nonlocal held_bytes, allowed_bytes
+            read, size = underway.popleft()
+            held_bytes, allowed_bytes = held_bytes - size, min(_MOST_BYTES_AHEAD, allowed_bytes + 2 * size)
+            return [] if (rows := read.result()) is None else [rows]
+
+        try:
+            opened = open_each(files, self._location, _FIRST_OPEN_FILES)
+            for batch in _batches(part for each in opened for part in self._parts_of(OpenDataFile(*each))):
+                underway.append((threads.submit(self._rows_of, batch), _bytes_of(batch)))
+                held_bytes += underway[-1][1]
+                while underway and (
+                    held_bytes >= allowed_bytes or len(underway) >= _MOST_BATCHES_AHEAD or underway[0][0].done()
+                ):
+                    yield from taken()
+            while underway:
+                yield from taken()
+        finally:
+            threads.shutdown(wait=False, cancel_futures=True)
+
+    def _parts_of(self, file: OpenDataFile) -> list[_Part]:
         groups: Sequence[int] = range(len(file.group_rows))
         if self._condition and (len(groups) > 1 or not file.held_bytes):
             groups = self._condition.may_match(
@@ -148,38 +158,16 @@ def _bytes_of(parts: list[_Part]) -> int:
     return sum(part.likely_bytes for part in parts)
 
 
-def _batches(parts: Iterable[_Part], most_files: int) -> Iterator[list[_Part]]:
+def _batches(parts: Iterable[_Part]) -> Iterator[list[_Part]]:
     """Files that are in memory already are read together, ever more of them. Any other part goes on at once."""
     batch: list[_Part] = []
-    for part in parts:
+    for count, part in enumerate(parts):
         if batch and not part.file.held_bytes:
             yield batch
             batch = []
         batch.append(part)
-        if not part.file.held_bytes or len(batch) >= most_files or _bytes_of(batch) >= _BATCH_BYTES:
+        if not part.file.held_bytes or len(batch) > min(count // 4, _BATCH_FILES) or _bytes_of(batch) >= _BATCH_BYTES:
             yield batch
-            batch, most_files = [], min(2 * most_files, _BATCH_FILES)
+            batch = []
     if batch:
         yield batch
-
-
-def _ahead[T, R](
-    threads: Executor,
-    work: Callable[[T], R],
-    items: Iterable[T],
-    bytes_of: Callable[[T], int],
-    first_bytes: int,
-    most_bytes: int,
-) -> Iterator[R]:
-    """The results in order. The bytes that may be underway grow from the first to the most as results are taken."""
-    underway: deque[tuple[Future[R], int]] = deque()
-    held, allowed = 0, first_bytes
-    for item in items:
-        underway.append((threads.submit(work, item), bytes_of(item)))
-        held += underway[-1][1]
-        while underway and (held >= allowed or len(underway) >= 2 * _OPEN_FILES or underway[0][0].done()):
-            result, size = underway.popleft()
-            held, allowed = held - size, min(most_bytes, allowed + 2 * size)
-            yield result.result()
-    while underway:
-        yield underway.popleft()[0].result()
