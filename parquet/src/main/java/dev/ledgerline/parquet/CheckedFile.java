@@ -46,16 +46,7 @@ public final class CheckedFile {
 
     /** The same for an entry's file, where the first request fetches this much of its end, which is kept. */
     public static FileBytes checking(FileBytes file, int keptBytes, long modificationTime) {
-        byte[] end = file.tail(keptBytes);
-        long endStart = file.size() - end.length;
-        CheckedFile checked = new CheckedFile(new FileBytes(file.name(), file.size(), (position, into, at, length) -> {
-            if (position >= endStart) {
-                System.arraycopy(end, (int) (position - endStart), into, at, length);
-            } else {
-                file.ranges().read(position, into, at, length);
-            }
-        }));
-        return checked.ofEntry(modificationTime);
+        return new CheckedFile(file.endingWith(file.tail(keptBytes))).ofEntry(modificationTime);
     }
 
     /** Its bytes, unless its name shows that an entry of this time was made for another file. */

@@ -98,6 +98,11 @@ final class Checksums {
         return bodyBytes;
     }
 
+    /** Holds only what {@link #requireMatch} needs. */
+    Checksums ofBody() {
+        return new Checksums(name, bodyBytes, Arrays.copyOf(tail, (int) (footerStart(bodyBytes) - bodyBytes)));
+    }
+
     /** It covers the blocks' sums, and so stands for the whole file. */
     int storedSum() {
         return ByteBuffer.wrap(tail)

@@ -62,6 +62,18 @@ public record FileBytes(String name, long size, Ranges ranges) {
         return new RangeStream(this, 0, Math.toIntExact(size));
     }
 
+    /** The same file, of which these last bytes are not fetched again. */
+    FileBytes endingWith(byte[] end) {
+        long endStart = size - end.length;
+        return new FileBytes(name, size, (position, into, at, length) -> {
+            if (position >= endStart) {
+                System.arraycopy(end, (int) (position - endStart), into, at, length);
+            } else {
+                ranges.read(position, into, at, length);
+            }
+        });
+    }
+
     byte[] read(long position, int length) {
         byte[] bytes = new byte[length];
         if (length > 0) {

@@ -68,10 +68,13 @@ public record StoredChunk(StoredScalar leaf, int levels, int definedLevel, Colum
     }
 
     static InputStream pagesIn(FileBytes file, ColumnMetaData chunk) {
-        long start = chunk.getDictionary_page_offset() > 0
+        return new RangeStream(file, startOf(chunk), Math.toIntExact(chunk.getTotal_compressed_size()));
+    }
+
+    static long startOf(ColumnMetaData chunk) {
+        return chunk.getDictionary_page_offset() > 0
                 ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
                 : chunk.getData_page_offset();
-        return new RangeStream(file, start, Math.toIntExact(chunk.getTotal_compressed_size()));
     }
 
     /** Orders the least value against a committed one. Empty if the footer has none of that kind. */

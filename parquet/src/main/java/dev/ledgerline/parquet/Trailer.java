@@ -20,6 +20,13 @@ final class Trailer {
                 .array();
     }
 
+    /** A file that is nothing but this footer. */
+    static FileBytes fileOf(String name, byte[] footer) {
+        ByteBuffer all = ByteBuffer.allocate(footer.length + BYTES).put(footer).put(of(footer.length));
+        return new FileBytes(
+                name, all.capacity(), (position, into, at, length) -> all.get((int) position, into, at, length));
+    }
+
     /** The footer of a file that is known to be Parquet. */
     static byte[] footerOf(FileBytes file) {
         long start = footerStart(file.tail(BYTES), file.size());

@@ -94,6 +94,20 @@ public final class TestCluster implements AutoCloseable {
         return spelled;
     }
 
+    /** What a query reads, which must give these rows. */
+    public List<Query.FilesRead> readsFor(String sql, List<String> expected) {
+        List<String> found = new ArrayList<>();
+        try (Query query = rows.query(Schemas.spelled(sql), At.newest())) {
+            List<Query.FilesRead> reads = query.read(result -> {
+                while (result.next()) {
+                    found.add(result.getString(1));
+                }
+            });
+            assertThat(found).as(sql).isEqualTo(expected);
+            return reads;
+        }
+    }
+
     public List<String> livePaths(String table) {
         try (Plan plan = client.table(table).withDeletionVectors().plan(PlanRequest.ALL)) {
             return plan.toList().stream().map(DataFile::path).sorted().toList();

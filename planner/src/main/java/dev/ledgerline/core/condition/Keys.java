@@ -33,7 +33,7 @@ public final class Keys {
         WORD.set(into, at + Long.BYTES, low);
     }
 
-    static byte[] ofNumber(BigInteger number) {
+    public static byte[] ofNumber(BigInteger number) {
         byte[] key = new byte[NUMBER_BYTES];
         putNumber(number.shiftRight(Long.SIZE).longValue(), number.longValue(), key, 0);
         return key;

@@ -1,6 +1,5 @@
 package dev.ledgerline.rows.data;
 
-import dev.ledgerline.client.DataFile;
 import dev.ledgerline.rows.duck.Scratch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands a scan its files in waves, in the order in which they arrive from the store. It fetches further ahead as more is
+ * Hands a scan its portions in waves, in the order in which they arrive from the store. It fetches further ahead as more is
  * read, so a scan that stops early has cost little. Thread-safe.
  */
 public final class FileFeed implements AutoCloseable {
@@ -28,12 +27,11 @@ public final class FileFeed implements AutoCloseable {
 
     private static final int PARALLEL_TRANSFERS = 64;
 
-    private final TableFolder folder;
-    private final Iterator<DataFile> files;
-    private final Scratch scratch;
+    private final Portions source;
+    private final Iterator<Portion> portions;
     private final long mostBytes;
     private final ExecutorService transfers = Executors.newFixedThreadPool(PARALLEL_TRANSFERS);
-    private final Deque<LocalFile> arrived = new ArrayDeque<>();
+    private final Deque<Arrival> arrived = new ArrayDeque<>();
     private int underway;
     /** Of the files that are underway, have arrived, or are being read. */
     private long heldBytes;
@@ -42,11 +40,15 @@ public final class FileFeed implements AutoCloseable {
     private long readFiles;
     private @Nullable RuntimeException failure;
 
-    public FileFeed(TableFolder folder, Iterator<DataFile> files, Scratch scratch) {
-        this.folder = folder;
-        this.files = files;
-        this.scratch = scratch;
-        this.mostBytes = roomIn(scratch);
+    private record Arrival(Portion portion, LocalFile file) {}
+
+    /** Readable files, and what the caller must run once it has read them. */
+    public record Wave(List<LocalFile> files, Runnable release) {}
+
+    public FileFeed(Portions source, Iterator<Portion> portions) {
+        this.source = source;
+        this.portions = portions;
+        this.mostBytes = roomIn(source.scratch());
     }
 
     /** How much one scan may keep in copies of files, besides one file for each of its threads. */
@@ -54,16 +56,17 @@ public final class FileFeed implements AutoCloseable {
         return Math.min(MOST_BYTES, scratch.usableBytes() / 4);
     }
 
-    /** Waits for at least one file, and refuses a damaged one. None come once all have. The caller must {@link #release} them. */
-    public List<LocalFile> next() throws InterruptedException {
-        List<LocalFile> wave = take();
-        TableFolder.requireWhole(wave);
-        return wave;
+    /** Waits for at least one file, and refuses a damaged one. None come once all have. */
+    public Wave next() throws InterruptedException {
+        List<Arrival> wave = take();
+        List<LocalFile> files = wave.stream().map(Arrival::file).toList();
+        source.handOut(wave.stream().map(Arrival::portion).toList(), files);
+        return new Wave(files, () -> release(wave));
     }
 
-    public void release(List<LocalFile> wave) {
-        folder.release(wave);
-        long bytes = wave.stream().mapToLong(file -> file.entry().size()).sum();
+    private void release(List<Arrival> wave) {
+        wave.forEach(each -> source.release(each.portion, each.file));
+        long bytes = wave.stream().mapToLong(each -> each.portion.bytes()).sum();
         synchronized (this) {
             heldBytes -= bytes;
             readBytes += bytes;
@@ -71,15 +74,15 @@ public final class FileFeed implements AutoCloseable {
         }
     }
 
-    private synchronized List<LocalFile> take() throws InterruptedException {
+    private synchronized List<Arrival> take() throws InterruptedException {
         fetchAhead();
         while (arrived.isEmpty() && underway > 0) {
             wait();
             fetchAhead();
         }
-        List<LocalFile> wave = new ArrayList<>();
+        List<Arrival> wave = new ArrayList<>();
         for (long bytes = 0; !arrived.isEmpty() && wave.size() < WAVE_FILES && bytes < WAVE_BYTES; ) {
-            bytes += arrived.element().entry().size();
+            bytes += arrived.element().portion.bytes();
             wave.add(arrived.remove());
         }
         return wave;
@@ -93,25 +96,24 @@ public final class FileFeed implements AutoCloseable {
         long filesAhead = Math.min(MOST_FILES, FIRST_FILES + 4 * readFiles);
         long bytesAhead = Math.min(mostBytes, FIRST_BYTES + 4 * readBytes);
         for (int ahead = underway + arrived.size();
-                (ahead == 0 || (ahead < filesAhead && heldBytes < bytesAhead)) && files.hasNext();
+                (ahead == 0 || (ahead < filesAhead && heldBytes < bytesAhead)) && portions.hasNext();
                 ahead++) {
-            DataFile file = files.next();
-            heldBytes += file.size();
-            LocalFile local = folder.placeOf(file, scratch);
-            if (folder.isRemote(file)) {
+            Portion portion = portions.next();
+            heldBytes += portion.bytes();
+            if (portion.isCopied()) {
                 underway++;
-                var unused = CompletableFuture.runAsync(() -> folder.copy(local), transfers)
-                        .whenComplete((done, thrown) -> ended(local, thrown));
+                var unused = CompletableFuture.supplyAsync(() -> source.fetchUnchecked(portion), transfers)
+                        .whenComplete((file, thrown) -> ended(portion, file, thrown));
             } else {
-                arrived.add(local);
+                arrived.add(new Arrival(portion, source.fetchUnchecked(portion)));
             }
         }
     }
 
-    private synchronized void ended(LocalFile file, @Nullable Throwable thrown) {
+    private synchronized void ended(Portion portion, LocalFile file, @Nullable Throwable thrown) {
         underway--;
         if (thrown == null) {
-            arrived.add(file);
+            arrived.add(new Arrival(portion, file));
         } else if (failure == null) {
             failure = thrown.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(thrown);
         }

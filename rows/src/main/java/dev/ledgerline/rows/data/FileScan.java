@@ -1,11 +1,9 @@
 package dev.ledgerline.rows.data;
 
-import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
@@ -72,6 +70,20 @@ public final class FileScan {
         return "SELECT " + Sql.names(table.schema()) + " FROM (" + withFileNumbers(engine, table, files) + ")";
     }
 
+    /** The columns that are not needed are null, and are not read. */
+    public static String of(Engine engine, Needs needs, List<LocalFile> files) {
+        TableDefinition table = needs.table();
+        if (files.isEmpty()) {
+            return of(engine, table, files);
+        }
+        List<ParquetGroup> groups = ParquetGroup.reading(engine, LocalFile.open(files), REMEDY, needs.storedNames());
+        String columns = Sql.list(
+                table.schema(),
+                column -> needs.has(column) ? Sql.name(column.name()) : as(Sql.cast("NULL", column.type()), column));
+        return "SELECT %s FROM (%s)"
+                .formatted(columns, new FileScan(engine, table, files, groups).numberedRowsOf(needs::has));
+    }
+
     public static String withFileNumbers(Engine engine, TableDefinition table, List<LocalFile> files) {
         List<String> columns = new ArrayList<>();
         ChangedColumns.of(table).shownNames().values().forEach(columns::addAll);
@@ -125,11 +137,12 @@ public final class FileScan {
     private String liveRows(ParquetGroup group) {
         Map<Integer, RoaringBitmap> deleted = new HashMap<>();
         for (int i = 0; i < group.positions().size(); i++) {
-            DeletionVector vector = files.get(group.positions().get(i)).entry().deletionVector();
-            if (vector != null) {
-                deleted.put(i, DeletedRows.of(vector));
+            LocalFile file = files.get(group.positions().get(i));
+            if (file.entry().deletionVector() != null) {
+                deleted.put(i, file.deletedRows());
             }
         }
+        deleted.values().removeIf(RoaringBitmap::isEmpty);
         return group.source()
                 + (deleted.isEmpty()
                         ? ""

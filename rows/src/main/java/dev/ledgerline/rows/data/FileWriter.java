@@ -45,6 +45,9 @@ public final class FileWriter {
     /** A file is closed with the first row group that takes it past this size, unless the caller names another. */
     public static final long DEFAULT_FILE_BYTES = 256L << 20;
 
+    /** A look-up by the clustering columns decodes one whole group. See journal/reading-what-is-needed.md. */
+    private static final int CLUSTERED_GROUP_ROWS = 32_768;
+
     /** Keeps a file within the limit on keys. A group has about 122,880 rows. */
     private static final int KEYED_ROW_GROUPS = KeyHash.MAX_FILE_KEYS / 200_000;
 
@@ -126,9 +129,10 @@ public final class FileWriter {
     /** Writes a file for each query, whose rows must be of one partition. Only then does DuckDB keep their order. */
     List<LocalFile> writeEach(List<String> selects, ExtraFields extras) {
         String columns = extras.write(table.schema().stream().map(this::stored).toList());
+        String options = "PRESERVE_ORDER true"
+                + (table.upkeep().clusterBy().isEmpty() ? "" : ", ROW_GROUP_SIZE " + CLUSTERED_GROUP_ROWS);
         return describe(withinKeyLimit(selects.stream()
-                .flatMap(select ->
-                        copy("SELECT %s FROM (%s)".formatted(columns, select), "PRESERVE_ORDER true").stream())
+                .flatMap(select -> copy("SELECT %s FROM (%s)".formatted(columns, select), options).stream())
                 .toList()));
     }
 

@@ -1,18 +1,31 @@
 package dev.ledgerline.rows.data;
 
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.core.run.DeletedRows;
+import dev.ledgerline.parquet.Excerpt;
 import dev.ledgerline.parquet.FileStatistics;
 import dev.ledgerline.parquet.ParquetFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A data file, and the place on this machine where DuckDB can open it.
  *
  * @param location where its user would look for it, since {@code path} may be a copy
+ * @param rows those of the file that {@code path} holds, or null for all
  */
-public record LocalFile(DataFile entry, Path path, String location) {
+public record LocalFile(
+        DataFile entry,
+        Path path,
+        String location,
+        @Nullable List<Excerpt.Span> rows) {
+    public LocalFile(DataFile entry, Path path, String location) {
+        this(entry, path, location, null);
+    }
+
     public LocalFile(DataFile entry, Path path) {
         this(entry, path, path.toString());
     }
@@ -26,6 +39,21 @@ public record LocalFile(DataFile entry, Path path, String location) {
         return files.stream()
                 .mapToLong(file -> FileStatistics.rowsIn(Objects.requireNonNull(file.stats())))
                 .sum();
+    }
+
+    /** By their places in {@link #path}. */
+    RoaringBitmap deletedRows() {
+        RoaringBitmap ofFile = DeletedRows.of(entry.deletionVector());
+        if (rows == null) {
+            return ofFile;
+        }
+        RoaringBitmap held = new RoaringBitmap();
+        long place = 0;
+        for (Excerpt.Span span : rows) {
+            held.or(RoaringBitmap.addOffset(ofFile.selectRange(span.start(), span.end()), place - span.start()));
+            place += span.end() - span.start();
+        }
+        return held;
     }
 
     static List<ParquetFile> open(List<LocalFile> files) {

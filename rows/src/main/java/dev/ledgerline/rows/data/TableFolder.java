@@ -13,6 +13,7 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.parquet.CheckedFile;
+import dev.ledgerline.parquet.FileBytes;
 import dev.ledgerline.rows.duck.Jobs;
 import dev.ledgerline.rows.duck.Scratch;
 import java.io.IOException;
@@ -27,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableFolder {
     private static final int PARALLEL_TRANSFERS = 64;
     /** About as many as finish while one stalls for a second. */
-    private static final int QUEUED_TRANSFERS = 2048;
+    static final int QUEUED_TRANSFERS = 2048;
 
     private static final int BATCH_FILES = 10_000;
     private static final long BATCH_BYTES = 1L << 30;
@@ -135,18 +138,13 @@ public final class TableFolder {
     /** Makes the files readable, in the same order, and refuses a damaged one. {@link #release} frees the space. */
     public List<LocalFile> fetch(List<DataFile> files, Scratch scratch) {
         List<LocalFile> local = fetchUnchecked(files, scratch);
-        requireWhole(local);
+        local.parallelStream().forEach(TableFolder::requireWhole);
         return local;
     }
 
-    static void requireWhole(List<LocalFile> files) {
-        files.parallelStream()
-                .forEach(file -> CheckedFile.requireWhole(
-                        file.path(),
-                        file.location(),
-                        file.entry().size(),
-                        file.entry().modificationTime(),
-                        file.entry().crc32c()));
+    static void requireWhole(LocalFile file) {
+        DataFile entry = file.entry();
+        CheckedFile.requireWhole(file.path(), file.location(), entry.size(), entry.modificationTime(), entry.crc32c());
     }
 
     /** For a caller that tests the files' checksums itself. */
@@ -174,17 +172,42 @@ public final class TableFolder {
         return new LocalFile(file, Path.of(folder, file.path()), file.location(location));
     }
 
-    /** Turns to the spare of an imported file that Delta has deleted since the plan. */
+    String locationOf(DataFile file) {
+        return file.location(location);
+    }
+
     void copy(LocalFile file) {
-        DataFile entry = file.entry();
+        var unused = inFolderOrSpare(file.entry(), folder -> {
+            copy(folder, file);
+            return true;
+        });
+    }
+
+    /** Lets {@code reader} read ranges of a file where it lies, untested, and adds up their bytes. */
+    <T> T reading(DataFile entry, AtomicLong bytesRead, Function<FileBytes, T> reader) {
+        String name = locationOf(entry);
+        Function<FileBytes, T> counting =
+                file -> reader.apply(new FileBytes(name, file.size(), (position, into, at, length) -> {
+                    file.ranges().read(position, into, at, length);
+                    bytesRead.addAndGet(length);
+                }));
+        return inFolderOrSpare(
+                entry,
+                folder -> isRemote(folder)
+                        ? counting.apply(FileBytes.of(storeAt(folder), entry.path(), entry.size()))
+                        : FileBytes.reading(Path.of(folder, entry.path()), name, counting));
+    }
+
+    /** Turns to the spare of an imported file that Delta has deleted since the plan. */
+    private <T> T inFolderOrSpare(DataFile entry, Function<String, T> reader) {
         try {
-            copy(folderOf(entry), file);
+            return reader.apply(folderOf(entry));
         } catch (LedgerlineException failure) {
             String other = SpareFolder.toRead(entry.root(), location, entry.path(), entry.size(), this::storeAt);
             if (other.equals(folderOf(entry))) {
                 throw failure;
             }
-            copy(other, file);
+            return reader.apply(other);
         }
     }
 

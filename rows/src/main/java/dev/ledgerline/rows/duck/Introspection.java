@@ -49,7 +49,17 @@ public final class Introspection {
 
     /** Whether a query is sound, and yet DuckDB cannot write its plan down. */
     public static boolean bindsWithoutPlan(Engine engine, String sql) {
-        return plansOf(engine, sql, false).path("error_message").asText().matches("(?i)[\\w' ]*serializ[\\w' ]*");
+        return cannotBeWritten(plansOf(engine, sql, false));
+    }
+
+    /** Whether a query is sound. If it is not, the transaction goes on all the same. */
+    public static boolean binds(Engine engine, String sql) {
+        JsonNode plans = plansOf(engine, sql, false);
+        return plans.path("plans").has(0) || cannotBeWritten(plans);
+    }
+
+    private static boolean cannotBeWritten(JsonNode plans) {
+        return plans.path("error_message").asText().matches("(?i)[\\w' ]*serializ[\\w' ]*");
     }
 
     private static Optional<JsonNode> planOf(Engine engine, String sql, boolean optimised) {

@@ -30,7 +30,7 @@ final class ConditionText {
 
     private final TableDefinition table;
     private final Function<JsonNode, @Nullable String> literals;
-    private boolean hasDroppedTerms;
+    private final List<JsonNode> dropped = new ArrayList<>();
 
     /** @param literals spells a constant, for a coordinator or for DuckDB */
     ConditionText(TableDefinition table, Function<JsonNode, @Nullable String> literals) {
@@ -40,7 +40,12 @@ final class ConditionText {
 
     /** Whether all conditions so far have just the truth values of their filters. */
     boolean wasExact() {
-        return !hasDroppedTerms;
+        return dropped.isEmpty();
+    }
+
+    /** Those that had no translation so far, for people. */
+    List<String> droppedTerms() {
+        return dropped.stream().map(term -> TermText.of(term, table)).distinct().toList();
     }
 
     String of(JsonNode filters) {
@@ -66,8 +71,8 @@ final class ConditionText {
 
     private List<String> translateEach(JsonNode expressions, boolean negated, int depth) {
         List<String> terms = new ArrayList<>();
-        expressions.forEach(
-                expression -> terms.add(depth > MAX_DEPTH ? dropped() : translate(expression, negated, depth)));
+        expressions.forEach(expression ->
+                terms.add(depth > MAX_DEPTH ? dropped(expression) : translate(expression, negated, depth)));
         return terms;
     }
 
@@ -82,11 +87,11 @@ final class ConditionText {
             return kind.equals("CONJUNCTION_AND") == negated ? any(terms) : all(terms);
         }
         String term = term(kind, expression, children);
-        return term == null ? dropped() : negated ? "NOT (" + term + ")" : term;
+        return term == null ? dropped(expression) : negated ? "NOT (" + term + ")" : term;
     }
 
-    private String dropped() {
-        hasDroppedTerms = true;
+    private String dropped(JsonNode term) {
+        dropped.add(term);
         return ALL;
     }
 

@@ -25,16 +25,22 @@ final class LocalFileStandIns {
     private final List<String> tables = new ArrayList<>();
     private final Set<String> queryNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-    private LocalFileStandIns(Engine engine) {
+    private LocalFileStandIns(Engine engine, JsonNode tree) {
         this.engine = engine;
         syntax = new Syntax(engine);
+        noteQueryNames(tree);
+        replaceFiles(tree);
+    }
+
+    /** Changes nothing but the files, so every filter keeps its meaning. The query may still have no plan. */
+    static Edits ofFiles(Engine engine, JsonNode tree) {
+        return new LocalFileStandIns(engine, tree).edits;
     }
 
     /** What gives the query a plan with the same casts. The tables last as long as the engine. */
     static Edits of(Engine engine, JsonNode tree) {
-        LocalFileStandIns standIns = new LocalFileStandIns(engine);
-        standIns.noteQueryNames(tree);
-        standIns.replaceFiles(tree);
+        LocalFileStandIns standIns = new LocalFileStandIns(engine, tree);
+        standIns.replaceLongNumbers(tree);
         if (Introspection.boundPlan(engine, Introspection.unparse(engine, standIns.edits.applyTo(tree)))
                 .isEmpty()) {
             standIns.replaceHiddenColumns(tree, false);
@@ -55,12 +61,18 @@ final class LocalFileStandIns {
             replaceIfFile(node, node.at("/function/function_name").asText());
         } else if (type.equals("BASE_TABLE") && !queryNames.contains(name)) {
             replaceIfFile(node, usualAlias(name));
-        } else if (node.at("/literal/kind").asText().equals("INTEGER")
-                && node.at("/literal/text").asText().length() > Numeral.MOST_DIGITS) {
-            // Nor can DuckDB write down so long a number.
-            edits.put(node, syntax.inside("0"));
         } else {
             node.forEach(this::replaceFiles);
+        }
+    }
+
+    /** Nor can DuckDB write down so long a number. */
+    private void replaceLongNumbers(JsonNode node) {
+        if (node.at("/literal/kind").asText().equals("INTEGER")
+                && node.at("/literal/text").asText().length() > Numeral.MOST_DIGITS) {
+            edits.put(node, syntax.inside("0"));
+        } else if (!node.path("type").asText().equals("TABLE_FUNCTION")) {
+            node.forEach(this::replaceLongNumbers);
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * query is planned over empty stand-ins, each behind a {@code LIMIT} that no filter may pass, and whatever comes to
  * rest on that limit is translated. By then constants are folded, and casts and collations are explicit calls.
  */
-public final class Pushdown {
+public final class Pushdown implements AutoCloseable {
     /** The condition of a table whose every file is needed. */
     public static final String ALL = "TRUE";
 
@@ -37,6 +37,7 @@ public final class Pushdown {
     private static final Set<String> NEED_ALL_ROWS =
             Set.of("LOGICAL_AGGREGATE_AND_GROUP_BY", "LOGICAL_ORDER_BY", "LOGICAL_DISTINCT", "LOGICAL_WINDOW");
 
+    private final Engine engine;
     private final Map<String, StandIn> standIns = new HashMap<>();
 
     private record StandIn(String view, TableDefinition table, List<Scan> scans) {}
@@ -49,52 +50,115 @@ public final class Pushdown {
      */
     record Scan(JsonNode filters, JsonNode consumer, boolean mayStopEarly) {}
 
-    private Pushdown() {}
+    /** The views' names must be free. They are taken until {@link #close}. */
+    Pushdown(Engine engine, Map<String, TableDefinition> views) {
+        this.engine = engine;
+        views.forEach((view, table) -> standIns.put(
+                engine.create(Sql.declarations(table.schema())), new StandIn(view, table, new ArrayList<>())));
+        restoreViews();
+    }
 
     /** The condition of each view, by name. The views must not exist yet. */
     public static Map<String, String> conditions(Engine engine, String sql, Map<String, TableDefinition> views) {
+        try (Pushdown pushdown = new Pushdown(engine, views)) {
+            Map<String, String> conditions = pushdown.conditions(sql);
+            views.keySet().forEach(view -> conditions.putIfAbsent(view, ALL));
+            return conditions;
+        }
+    }
+
+    /** After others have put views of their own in the stand-ins' place. */
+    void restoreViews() {
+        standIns.forEach((table, standIn) -> engine.execute("CREATE OR REPLACE VIEW %s AS SELECT * FROM %s LIMIT %s"
+                .formatted(Sql.name(standIn.view()), table, 1L << 61)));
+    }
+
+    /** Empty if the query has no plan. */
+    Map<String, String> conditions(String sql) {
         Map<String, String> conditions = new HashMap<>();
-        uses(engine, sql, views).forEach((view, use) -> conditions.put(view, use.condition()));
+        if (findScans(sql).isPresent()) {
+            standIns.values().forEach(standIn -> conditions.put(standIn.view(), conditionOf(standIn)));
+        }
         return conditions;
     }
 
-    static Map<String, TableUse> uses(Engine engine, String sql, Map<String, TableDefinition> views) {
-        Pushdown pushdown = new Pushdown();
-        views.forEach((view, table) -> pushdown.createStandIn(engine, view, table));
-        String others =
-                engine.text("SELECT string_agg(name, ',') FROM duckdb_optimizers() WHERE name NOT IN (" + PASSES + ")");
-        engine.execute("SET disabled_optimizers = " + Sql.text(others));
-        Optional<JsonNode> plan = Introspection.plan(engine, sql);
-        engine.execute("SET disabled_optimizers = ''");
-        plan.ifPresent(root -> pushdown.visit(root, MissingNode.getInstance(), false));
+    Map<String, TableUse> uses(String sql) {
+        Optional<String> planned = findScans(sql);
+        Optional<JsonNode> narrowed = planned.flatMap(same -> plan(same, PASSES + ", 'unused_columns'"));
         Map<String, TableUse> uses = new HashMap<>();
-        for (StandIn standIn : pushdown.standIns.values()) {
-            uses.put(standIn.view(), plan.isPresent() ? useOf(standIn) : TableUse.UNKNOWN);
-            engine.execute("DROP VIEW " + Sql.name(standIn.view()));
-        }
+        standIns.forEach((name, standIn) -> uses.put(
+                standIn.view(),
+                planned.isEmpty()
+                        ? TableUse.unknown(standIn.table())
+                        : useOf(
+                                standIn,
+                                narrowed.map(plan -> columnsOf(plan, name, standIn.table()))
+                                        .orElseGet(() -> TableUse.allColumnsOf(standIn.table())))));
         return uses;
     }
 
-    private static TableUse useOf(StandIn standIn) {
+    @Override
+    public void close() {
+        standIns.values().forEach(standIn -> engine.execute("DROP VIEW " + Sql.name(standIn.view())));
+    }
+
+    /** Returns the query that had a plan, which may have stand-ins for local files too. */
+    private Optional<String> findScans(String sql) {
+        standIns.values().forEach(standIn -> standIn.scans().clear());
+        String planned = sql;
+        Optional<JsonNode> plan = plan(planned, PASSES);
+        if (plan.isEmpty() && !standIns.isEmpty() && Introspection.bindsWithoutPlan(engine, sql)) {
+            JsonNode tree = Introspection.parse(engine, sql);
+            planned = Introspection.unparse(
+                    engine, LocalFileStandIns.ofFiles(engine, tree).applyTo(tree));
+            plan = plan(planned, PASSES);
+        }
+        plan.ifPresent(root -> visit(root, MissingNode.getInstance(), false));
+        return plan.isPresent() ? Optional.of(planned) : Optional.empty();
+    }
+
+    private Optional<JsonNode> plan(String sql, String passes) {
+        String others =
+                engine.text("SELECT string_agg(name, ',') FROM duckdb_optimizers() WHERE name NOT IN (" + passes + ")");
+        engine.execute("SET disabled_optimizers = " + Sql.text(others));
+        try {
+            return Introspection.plan(engine, sql);
+        } finally {
+            engine.execute("SET disabled_optimizers = ''");
+        }
+    }
+
+    /** A scan that needs no column names one that the table lacks. */
+    private static Set<String> columnsOf(JsonNode plan, String standIn, TableDefinition table) {
+        return Syntax.nodesOf(plan)
+                .filter(node -> node.at("/function_data/table").asText().equals(standIn))
+                .flatMap(scan -> scan.required("column_indexes").valueStream())
+                .map(column -> column.required("index"))
+                .filter(JsonNode::canConvertToInt)
+                .map(index -> table.schema().get(index.asInt()).name())
+                .collect(Collectors.toSet());
+    }
+
+    private static TableUse useOf(StandIn standIn, Set<String> columns) {
+        ConditionText text = new ConditionText(standIn.table(), Constants::literal);
         return new TableUse(
-                acceptedOrAll(condition(standIn, Constants::literal), standIn.table()),
-                condition(standIn, Constants::typedLiteral),
+                acceptedOrAll(condition(standIn, text), standIn.table()),
+                condition(standIn, new ConditionText(standIn.table(), Constants::typedLiteral)),
+                text.droppedTerms(),
+                columns,
                 standIn.scans().size() == 1,
                 standIn.scans().stream().allMatch(Scan::mayStopEarly),
                 Aggregates.of(standIn.scans(), standIn.table()));
     }
 
-    private static String condition(StandIn standIn, Function<JsonNode, @Nullable String> literals) {
-        ConditionText text = new ConditionText(standIn.table(), literals);
-        return ConditionText.any(
-                standIn.scans().stream().map(scan -> text.of(scan.filters())).toList());
+    private static String conditionOf(StandIn standIn) {
+        return acceptedOrAll(
+                condition(standIn, new ConditionText(standIn.table(), Constants::literal)), standIn.table());
     }
 
-    private void createStandIn(Engine engine, String view, TableDefinition table) {
-        String name = engine.newName();
-        engine.execute("CREATE TABLE %1$s (%2$s); CREATE VIEW %3$s AS SELECT * FROM %1$s LIMIT %4$s"
-                .formatted(name, Sql.declarations(table.schema()), Sql.name(view), 1L << 61));
-        standIns.put(name, new StandIn(view, table, new ArrayList<>()));
+    private static String condition(StandIn standIn, ConditionText text) {
+        return ConditionText.any(
+                standIn.scans().stream().map(scan -> text.of(scan.filters())).toList());
     }
 
     /** Gives every scan of a stand-in a condition. A table with no scan left cannot affect the result. */

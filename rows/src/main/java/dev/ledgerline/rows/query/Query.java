@@ -1,20 +1,25 @@
 package dev.ledgerline.rows.query;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.ResultSet;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code SELECT}, bound to fixed versions of its tables. Not thread-safe. */
 public final class Query implements AutoCloseable {
@@ -22,49 +27,72 @@ public final class Query implements AutoCloseable {
     private final LedgerlineClient client;
     private final Engine engine;
     private final String sql;
-    private final Map<String, TablePlan> views = new LinkedHashMap<>();
+    private final Map<String, Described> described = new LinkedHashMap<>();
     private final Map<String, TableUse> uses;
-    private final List<TableRows> tables = new ArrayList<>();
+    private final Map<String, TableRows> tables = new LinkedHashMap<>();
 
-    /** How many of a table's files were read; the rest of its live files were skipped. */
-    public record FilesRead(TablePlan plan, long files) {}
+    /** By view, what was read to learn the values of joins. */
+    private final Map<String, FilesRead> readEarly = new HashMap<>();
 
-    private Query(LedgerlineClient client, Engine engine, String text, At at) {
+    /**
+     * How many of a table's files were read; the rest of its live files were skipped.
+     *
+     * @param bytes from the store, footers included
+     */
+    public record FilesRead(TablePlan plan, long files, long bytes) {
+        /** A table that is read twice counts by its wider reading. */
+        private FilesRead and(@Nullable FilesRead other) {
+            return other == null ? this : new FilesRead(plan, Math.max(files, other.files), bytes + other.bytes);
+        }
+    }
+
+    private record Described(String table, TableInfo info) {
+        TablePlan plan(TableUse use) {
+            return new TablePlan(table, info, use.condition(), use.idleTerms());
+        }
+    }
+
+    /** The failure has ended the transaction. The query itself might never come to the row that caused it. */
+    private static final class EarlyReadFailed extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private Query(LedgerlineClient client, Engine engine, String text, At at, boolean readsEarly) {
         this.client = client;
         this.engine = engine;
         // One transaction, so that now() is the same instant when files are chosen and when rows are.
         engine.execute("BEGIN");
         TableReferences references = TableReferences.of(engine, text, at, client);
-        Map<String, TableInfo> infos = new HashMap<>();
         Map<String, TableDefinition> definitions = new HashMap<>();
         references.views().forEach((view, reference) -> {
             TableInfo info = client.table(reference.table()).describe(reference.at());
-            infos.put(view, info);
+            described.put(view, new Described(reference.table(), info));
             definitions.put(view, info.definition());
         });
-        definitions.forEach((view, table) -> createView(view, FileScan.of(engine, table, List.of())));
-        sql = ExactLiterals.ofQuery(engine, references.sql());
-        definitions.keySet().forEach(view -> engine.execute("DROP VIEW " + Sql.name(view)));
-        uses = Pushdown.uses(engine, sql, definitions);
-        references
-                .views()
-                .forEach((view, reference) -> views.put(
-                        view,
-                        new TablePlan(
-                                reference.table(),
-                                Objects.requireNonNull(infos.get(view)),
-                                Objects.requireNonNull(uses.get(view)).condition())));
+        createEmptyViews();
+        String exact = ExactLiterals.ofQuery(engine, references.sql());
+        Pushdown pushdown = new Pushdown(engine, definitions);
+        sql = readsEarly ? JoinKeys.stated(engine, new EarlyReads(pushdown, definitions), exact) : exact;
+        uses = pushdown.uses(sql);
     }
 
     /**
-     * Finds the query's tables and their conditions. The caller closes it.
+     * Finds the query's tables and their conditions, for which it may read the small side of a join. The caller closes it.
      *
      * @param at the version of every table that has no {@code AT} clause of its own
      */
     public static Query prepare(LedgerlineClient client, String sql, At at) {
+        try {
+            return prepare(client, sql, at, true);
+        } catch (EarlyReadFailed failed) {
+            return prepare(client, sql, at, false);
+        }
+    }
+
+    private static Query prepare(LedgerlineClient client, String sql, At at, boolean readsEarly) {
         Engine engine = Engine.open();
         try {
-            return new Query(client, engine, sql, at);
+            return new Query(client, engine, sql, at, readsEarly);
         } catch (RuntimeException e) {
             engine.close();
             throw e;
@@ -72,33 +100,46 @@ public final class Query implements AutoCloseable {
     }
 
     public List<TablePlan> plans() {
-        return List.copyOf(views.values());
+        return described.keySet().stream().map(view -> planOf(view, uses)).toList();
     }
 
     /** Fails as running the query would if it names an unknown column, without planning any files. */
     public void check() {
-        views.forEach(
-                (view, plan) -> createView(view, FileScan.of(engine, plan.info().definition(), List.of())));
+        createEmptyViews();
         engine.columnsOf(sql, ResultText.Column::new);
     }
 
     /** Runs the query and streams its rows to {@code reader}. */
     public List<FilesRead> read(Engine.Use<ResultSet> reader) {
-        planFiles();
+        planFiles(uses);
         return stream(sql, reader);
     }
 
     /** Runs the query and prints its rows. */
     public List<FilesRead> print(OutputFormat format, Writer out) {
-        planFiles();
+        planFiles(uses);
         ResultText text = new ResultText(engine.columnsOf(sql, ResultText.Column::new), format, out, engine.scratch());
         return stream(text.spell(sql), text::print);
+    }
+
+    /** Runs the query and writes its rows as one Parquet file. */
+    public List<FilesRead> writeParquet(OutputStream out) throws IOException {
+        planFiles(uses);
+        Path file = engine.scratch().newPath();
+        try {
+            engine.execute(ParquetResult.copying(engine, sql, file));
+        } finally {
+            requireScansWhole();
+        }
+        Files.copy(file, out);
+        out.flush();
+        return List.copyOf(filesRead().values());
     }
 
     @Override
     public void close() {
         try (engine) {
-            tables.forEach(TableRows::close);
+            closeTables();
         }
     }
 
@@ -108,32 +149,99 @@ public final class Query implements AutoCloseable {
                 requireScansWhole();
                 // Again, to learn the cause. The failure has taken the views with it.
                 engine.execute("ROLLBACK");
-                planFiles();
+                planFiles(uses);
                 throw engine.failureOf(select);
             }
         } finally {
             requireScansWhole();
         }
-        return tables.stream().map(TableRows::filesRead).toList();
+        return List.copyOf(filesRead().values());
+    }
+
+    private Map<String, FilesRead> filesRead() {
+        Map<String, FilesRead> all = new LinkedHashMap<>();
+        tables.forEach((view, rows) -> all.put(view, rows.filesRead().and(readEarly.get(view))));
+        return all;
     }
 
     private void requireScansWhole() {
-        tables.forEach(table -> table.failure().ifPresent(cause -> {
+        tables.values().forEach(table -> table.failure().ifPresent(cause -> {
             throw cause;
         }));
     }
 
-    private void planFiles() {
-        tables.forEach(TableRows::close);
-        tables.clear();
-        views.forEach((view, plan) -> {
-            TableRows rows = new TableRows(engine, plan.in(client), plan, Objects.requireNonNull(uses.get(view)));
-            tables.add(rows);
+    private void planFiles(Map<String, TableUse> wanted) {
+        closeTables();
+        for (String view : described.keySet()) {
+            TablePlan plan = planOf(view, wanted);
+            TableRows rows = new TableRows(engine, client, plan, Objects.requireNonNull(wanted.get(view)));
+            tables.put(view, rows);
             createView(view, rows.select());
-        });
+        }
+    }
+
+    private void closeTables() {
+        tables.values().forEach(TableRows::close);
+        tables.clear();
+    }
+
+    private TablePlan planOf(String view, Map<String, TableUse> wanted) {
+        return Objects.requireNonNull(described.get(view)).plan(Objects.requireNonNull(wanted.get(view)));
+    }
+
+    private void createEmptyViews() {
+        described.forEach((view, table) ->
+                createView(view, FileScan.of(engine, table.info().definition(), List.of())));
     }
 
     private void createView(String view, String select) {
         engine.execute("CREATE OR REPLACE VIEW %s AS %s".formatted(Sql.name(view), select));
+    }
+
+    private final class EarlyReads implements JoinKeys.Tables {
+        private static final int MOST_COUNTED_FILES = 10_000;
+
+        private final Pushdown pushdown;
+        private final Map<String, TableDefinition> definitions;
+
+        EarlyReads(Pushdown pushdown, Map<String, TableDefinition> definitions) {
+            this.pushdown = pushdown;
+            this.definitions = definitions;
+        }
+
+        @Override
+        public Map<String, TableDefinition> definitions() {
+            return definitions;
+        }
+
+        @Override
+        public Map<String, String> conditions(String select) {
+            return pushdown.conditions(select);
+        }
+
+        @Override
+        public long countFiles(String view, String condition) {
+            Described table = Objects.requireNonNull(described.get(view));
+            return new TablePlan(table.table(), table.info(), condition, List.of())
+                    .firstFiles(client, MOST_COUNTED_FILES)
+                    .size();
+        }
+
+        @Override
+        public String keep(String select) {
+            String rows;
+            try {
+                planFiles(pushdown.uses(select));
+                rows = engine.keep(select);
+                requireScansWhole();
+                readEarly.putAll(filesRead());
+            } catch (LedgerlineException failure) {
+                throw new EarlyReadFailed();
+            } finally {
+                closeTables();
+            }
+            pushdown.restoreViews();
+            return rows;
+        }
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
+import dev.ledgerline.rows.duck.Sql;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Spells changed copies of DuckDB's syntax trees. */
 final class Syntax {
@@ -159,6 +161,41 @@ final class Syntax {
         JsonNode select = parse("FROM t");
         return Introspection.unparse(
                 engine, new Edits().put(tableIn(select), t -> table).applyTo(select));
+    }
+
+    /** A query's node, which shares these parts. Without a value it selects all columns. */
+    ObjectNode select(@Nullable JsonNode value, JsonNode from, List<JsonNode> terms) {
+        ObjectNode select = parse("FROM t").at("/statements/0/node").deepCopy();
+        if (value != null) {
+            select.putArray("select_list").add(value);
+        }
+        if (!terms.isEmpty()) {
+            select.set("where_clause", conjunction(terms));
+        }
+        return select.set("from_table", from);
+    }
+
+    /** A query's node as a table of a {@code FROM} clause. */
+    ObjectNode subquery(JsonNode query) {
+        ObjectNode table = table("(SELECT 1)").deepCopy();
+        table.withObject("/subquery").set("node", query);
+        return table;
+    }
+
+    JsonNode conjunction(List<JsonNode> terms) {
+        ObjectNode all = expression("a AND b");
+        all.putArray("children").addAll(terms);
+        return terms.size() == 1 ? terms.get(0) : all;
+    }
+
+    JsonNode column(String name) {
+        return expression(Sql.name(name));
+    }
+
+    String spellQuery(JsonNode query) {
+        JsonNode statement = parse("FROM t").deepCopy();
+        statement.withObject("/statements/0").set("node", query);
+        return Introspection.unparse(engine, statement);
     }
 
     /** The node for a table's name and alias. */

@@ -3,21 +3,22 @@ package dev.ledgerline.rows.query;
 import dev.ledgerline.api.SplitPlan;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.client.Plan;
+import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.Summaries;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.rows.data.FileFeed;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.LocalFile;
+import dev.ledgerline.rows.data.Needs;
+import dev.ledgerline.rows.data.Portion;
+import dev.ledgerline.rows.data.Portions;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.StreamedTable;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Gives DuckDB the rows of one of a query's tables: from a summary of the log, from all of its files at once, or in waves. */
@@ -36,21 +37,24 @@ final class TableRows implements AutoCloseable {
     private static final int LIKELY_ROW_BYTES = 50;
 
     private final Engine engine;
+    private final LedgerlineClient client;
     private final TableClient table;
     private final TablePlan plan;
     private final TableUse use;
     private final TableDefinition definition;
-    private final TableFolder folder;
-    private final AtomicLong filesRead = new AtomicLong();
+    private final Needs needs;
+    private final Portions portions;
     private @Nullable StreamedTable streamed;
 
-    TableRows(Engine engine, TableClient table, TablePlan plan, TableUse use) {
+    TableRows(Engine engine, LedgerlineClient client, TablePlan plan, TableUse use) {
         this.engine = engine;
-        this.table = table;
+        this.client = client;
+        this.table = plan.in(client);
         this.plan = plan;
         this.use = use;
         this.definition = plan.info().definition();
-        this.folder = new TableFolder(plan.info().location());
+        this.needs = new Needs(definition, use.columns(), plan.condition());
+        this.portions = new Portions(new TableFolder(plan.info().location()), needs, engine.scratch());
     }
 
     /** The query behind the table's view. */
@@ -60,26 +64,29 @@ final class TableRows implements AutoCloseable {
 
     private Optional<String> fromLog(Aggregates aggregates) {
         List<LocalFile> fetched = new ArrayList<>();
+        List<DataFile> settled = new ArrayList<>();
         return Summaries.settle(table, aggregates.request(plan.request()), extremes -> {
-                    fetched.addAll(folder.fetch(extremes, engine.scratch()));
+                    List<Portion> parts = new ArrayList<>();
+                    portions.of(extremes.iterator(), false).forEachRemaining(parts::add);
+                    fetched.addAll(portions.fetch(parts));
+                    settled.addAll(extremes);
                     return Pushdown.acceptedOrAll(
-                            aggregates.beyond(engine, FileScan.of(engine, definition, fetched)), definition);
+                            aggregates.beyond(engine, FileScan.of(engine, needs, fetched)), definition);
                 })
                 .map(summary -> {
-                    filesRead.addAndGet(fetched.size());
                     List<DataFile> others = new ArrayList<>(Summaries.filesToRead(summary));
-                    others.removeAll(LocalFile.entries(fetched));
+                    others.removeAll(settled);
                     return String.join(
                             " UNION ALL ",
                             CountedRows.select(engine, definition, summary.counted()),
-                            FileScan.of(engine, definition, fetched),
+                            FileScan.of(engine, needs, fetched),
                             rowsOf(others));
                 });
     }
 
     private String fromFiles() {
         int mostListed = use.mayStopEarly() ? FILES_PER_SPLIT : MOST_FILES_AT_ONCE;
-        List<DataFile> files = firstFiles(mostListed + 1);
+        List<DataFile> files = plan.firstFiles(client, mostListed + 1);
         if (files.size() <= mostListed) {
             return rowsOf(files);
         }
@@ -91,12 +98,23 @@ final class TableRows implements AutoCloseable {
     private String rowsOf(List<DataFile> files) {
         files.sort(FileScan.ARRIVAL);
         long bytes = bytesOf(files);
-        List<DataFile> remote = files.stream().filter(folder::isRemote).toList();
-        boolean lacksRoom = bytesOf(remote) > FileFeed.roomIn(engine.scratch());
-        boolean maySpareFiles = use.mayStopEarly() && files.size() > (bytes > FEW_BYTES ? 1 : FEW_FILES);
+        if (use.mayStopEarly() && (bytes > FEW_BYTES || files.size() > FEW_FILES)) {
+            return inWaves(files, bytes);
+        }
+        long room = FileFeed.roomIn(engine.scratch());
+        List<Portion> parts = new ArrayList<>();
+        int copies = 0;
+        for (Iterator<Portion> all = portions.of(files.iterator(), false); room >= 0 && all.hasNext(); ) {
+            Portion part = all.next();
+            parts.add(part);
+            room -= part.isCopied() ? part.bytes() : 0;
+            copies += part.isCopied() ? 1 : 0;
+        }
         boolean readsWhileFetching =
-                use.isScannedOnce() && remote.size() > FileFeed.WAVE_FILES && bytes / files.size() < SMALL_FILE_BYTES;
-        return lacksRoom || maySpareFiles || readsWhileFetching ? inWaves(files, bytes) : atOnce(files);
+                use.isScannedOnce() && copies > FileFeed.WAVE_FILES && bytes / files.size() < SMALL_FILE_BYTES;
+        return room < 0 || readsWhileFetching
+                ? inWaves(files, bytes)
+                : FileScan.of(engine, needs, portions.fetch(parts));
     }
 
     private static long bytesOf(List<DataFile> files) {
@@ -104,31 +122,18 @@ final class TableRows implements AutoCloseable {
     }
 
     Query.FilesRead filesRead() {
-        return new Query.FilesRead(plan, filesRead.get());
+        return new Query.FilesRead(plan, portions.filesRead(), portions.bytesRead());
     }
 
     Optional<RuntimeException> failure() {
         return streamed == null ? Optional.empty() : streamed.failure();
     }
 
-    private List<DataFile> firstFiles(int count) {
-        try (Plan files = table.plan(plan.request())) {
-            return StreamSupport.stream(files.spliterator(), false)
-                    .limit(count)
-                    .collect(Collectors.toCollection(ArrayList::new));
-        }
-    }
-
-    private String atOnce(List<DataFile> files) {
-        filesRead.addAndGet(files.size());
-        return FileScan.of(engine, definition, folder.fetch(files, engine.scratch()));
-    }
-
     private String inWaves(Iterable<DataFile> files, long likelyBytes) {
         streamed = new StreamedTable(
                 definition.schema(),
                 likelyBytes / LIKELY_ROW_BYTES,
-                () -> new Waves(new FileFeed(folder, files.iterator(), engine.scratch())));
+                () -> new Waves(new FileFeed(portions, portions.of(files.iterator(), use.mayStopEarly()))));
         return streamed.selectIn(engine);
     }
 
@@ -141,13 +146,12 @@ final class TableRows implements AutoCloseable {
 
         @Override
         public StreamedTable.@Nullable Piece next(Engine reader) throws InterruptedException {
-            List<LocalFile> wave = feed.next();
-            filesRead.addAndGet(wave.size());
-            return wave.isEmpty()
+            FileFeed.Wave wave = feed.next();
+            return wave.files().isEmpty()
                     ? null
                     : new StreamedTable.Piece(
-                            "FROM (" + FileScan.of(reader, definition, wave) + ") WHERE " + use.rowFilter(),
-                            () -> feed.release(wave));
+                            "FROM (" + FileScan.of(reader, needs, wave.files()) + ") WHERE " + use.rowFilter(),
+                            wave.release());
         }
 
         @Override
