@@ -1,0 +1,58 @@
+# What a small plan must cost, and what it waits for
+
+Full-size runs are `bench job --profile distant --files 60M --columns 12` on a machine of their own. The others are single runs on a shared one, whose host took up to a quarter of the time.
+
+## The wait on a distant store
+
+A read is current only by requests that began after it arrived. So its floor is the slowest of four GETs, each of which is the quickest of several that overlap.
+
+| ms | p50 | p99 |
+| --- | --- | --- |
+| One GET, sent once | 25 | 115 |
+| Four questions at about 560 GETs a second, [in simulated time](one-proof.md#with-tenures) | 32 | 51 |
+| Five questions with the earlier spacing, in simulated time | 39 | 60 |
+| The same at full size (`aefceb1d`): calm; the whole run, worst class | 44 | 65 to 67; 73 |
+
+So a real plan adds about 6 ms to its looks: MinIO's own millisecond, the calls between peers, and sending. Its own 3 ms run beside them. A lower floor needs more requests, or witnesses.
+
+## What the slowest waited for
+
+| Cause | Seen as | What was done |
+| --- | --- | --- |
+| The looks | In calm seconds, nearly all plans over 68 ms | [Earlier looks, and the proof beside the slots](one-proof.md#with-tenures) |
+| A merge's busiest two seconds | 20 plans of up to 105 ms. Three to six threads queue for each coordinator's cores, and a follower's proof wakes a dozen threads in turn | Four of those are off the path. Java cannot give a thread the class that would let others pass it at once |
+| The disks' first fill | Plans read from the store for 40 s, and the fill took 66 s, at 135 MB a second on each coordinator | Twice as many indexes are fetched at once. Each moves only 22 MB a second, in requests of 1 MiB |
+| One late GET under an older version | 3 of 87 took 170 to 210 ms | Small foreground reads are sent twice at once while the hedges' budget is half full. At one a second, in simulated time, their p99 falls from 96 to under 70 ms |
+| Collections, at ten times the rates | A cycle of marking and five pauses each second | [Below](#the-collector) |
+| Sending | In one run, 7 of 1,274 plans of about a megabyte took 24 to 156 ms more to arrive. In the next, none did | Nothing. The times are near multiples of 40 ms, the delay of an acknowledgement. A bare socket showed such waits over loopback with BBR, but too seldom to tell it from the machine's noise |
+
+Reading the scheduler for the fill showed a second fault. The background could begin a call only while fewer than 48 of any class were in flight, and a sequencer's log holds 35 to 60.
+So the busier a table was, the less its compaction could read. The log's calls now raise that limit, up to 72.
+
+## Processor time
+
+The mean plan at 60M files has 2,300 files, or 400 KB of JSON. A prototype without HTTP, SQL, a proof or checksums needed 0.6 to 0.9 ms for it. That is 4,400 to 6,600 plans a second on four cores, so the target of 4,000 allows next to nothing else.
+
+| A saturated coordinator, 40M files in a directory | Share of its time | Floor |
+| --- | --- | --- |
+| Sending, nearly all in the kernel | 24% | A bare socket takes 0.11 ms for 430 KB in writes of 64 KiB, and 0.08 in writes of 256 KiB |
+| Unpacking and printing entries | 22% | Both move whole words already |
+| Searching indexes, of which a quarter is reading their pages | 21% | About 40 reads |
+| SQL | 5% | [Now a fourteenth of that](reading-sql.md) |
+| The proof | 5% | A few calls to open a file |
+| HTTP, admission, copies and the rest | 23% | |
+
+No step has a quarter, and the three large ones grow with the reply. Larger writes would need direct buffers that slow clients could hold, for 3%, and were not built.
+What is left to gain is in the form: the prototype's compact Arrow was a fifth as long, and took two thirds of the time.
+
+## The collector
+
+G1 sets its threshold for marking by the largest young generation that it might need. With 596 MiB that falls below the 240 that the caches hold, so it marked without a break.
+Arrays of half a mebibyte got regions to themselves, and began three cycles in four. A coordinator now has a fixed threshold of 55%, and regions of 4 MiB.
+
+| 55 s with 100 plans and 100 commits a second and a merge, in a directory | Cycles | Pauses | In all, ms | Longest | Plans' p99 | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 14 | 121 | 2,336 | 101 | 135 | 941 |
+| After | 2 | 81 | 1,664 | 55 | 155 | 943 |
+
+Only the counts can be trusted, since the machine was overloaded. The two flags were not tried apart.
