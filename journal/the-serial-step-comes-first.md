@@ -58,6 +58,12 @@ The cache admits by frequency, so under pressure it drops a new slot first, and 
 
 "By load" goes from 14 to 4 as the proposals in flight go from 5 to 20. The runs were short, so one stall sets a p99.
 
+## Towards 3,000 a second
+
+In simulated time, where computing is free, 900 writers made 3,100 commits of 12 KB a second through two followers, over 3.5 s. A tail of 64 MiB in place of 32 gave 2,900 over 4 s, so the tail was not the limit.
+On three quiet coordinators of four cores, with 3M hashed files of 40 columns, the rate was 1,521. The followers were the limit: half of their samples went on asking the stored runs, of which there seemed to be about 300.
+Fifteen folds came each second, one job at a time merged them, and every ten seconds no job began until the slowest had ended. Three now merge folds at once, and short jobs go on beside a slow one.
+
 ## What lost
 
 **A rank for the draft inside the scheduler of turns** (`ad1b1a12`), with **an intake of 128 places** (`cf65af02`). The wait for the draft fell from 194 and 261 ms to 16 and 18, but commits a second fell too, from 746 and 667 to 682 and 538.

@@ -66,7 +66,7 @@ final class Outbox {
             Pending<Reply> outcome = reply;
             while (outcome == null) {
                 Duration time = PATIENCE.minusNanos(platform.nanoTime() - sinceNanos);
-                if (time.isNegative() && withdraw(this)) {
+                if ((time.isNegative() || Thread.currentThread().isInterrupted()) && withdraw(this)) {
                     throw LedgerlineException.busy(
                             "The table gets more writes than its sequencer can take. Nothing was written. Try again.");
                 }
