@@ -42,17 +42,46 @@ The burst's start is estimated from the requests' phases. The runs are in their 
 | Without | 0.96 | 4.25 | 5.22 | 0.95 | 519 |
 | With | 1.36 | 3.25 | 4.58 | 1.33 | 482 |
 
-The last result is answered about 0.7 s sooner, and the commit takes 0.4 s longer, probably because the members are further behind. What remains is within the noise, so it is not merged
-until it has been timed with a store that has cores to spare. The span from the first answer to the last, 3.3 s against 2.1, had suggested more. But the first answer comes later, since writes queue behind fetches.
+The last result is answered about 0.7 s sooner, and the commit takes 0.4 s longer, probably because the members are further behind. What remains is within the noise, so it was merged
+only with the next step, which keeps the members from falling behind. The span from the first answer to the last, 3.3 s against 2.1, had suggested more. But the first answer comes later, since writes queue behind fetches.
 
 Without it, the commit reads the results in 0.05 to 0.07 s, fetches the last ones in 0.24, passes over 1M adds in 0.26 to 0.31, hands them to the sequencer in 0.15, and waits 0.004 for indexes.
 
-## Designed, not built
+## Each piece of work once
 
-- **One PUT in turn for a result.** Today there are a look, the marks, the result and its witness. The witness cannot go beside the result: after a crash between the two it would report a loss.
-  It could be a full copy, if a lone copy repaired the result and the loser of a race wrote none. Runs that are named after their merge and task need no marks, but every coordinator must first refuse such names in other commits.
-- **Few runs.** A run's parts must follow each other by path, and tasks' adds may lie anywhere. Removes do follow each other, so they could become the parts of one run, if a manifest could name other runs' objects.
-  Adds need a real merge. A member would fold each fixed group of 16 tasks once all have results, and store its indexes, which leaves 19 runs that are indexed once. A fold is derived from results that never change,
-  so a repeated result or a second folder changes nothing, and cleanup takes it with the merge. The commit takes the folds that exist and the other results as they are, and never waits for one.
-  Its entry fixes the order of the adds, which streams count, so no fold may replace a run of that entry later.
-- **A warm first merge.** The compiler takes 12 more core-seconds during a first merge than in a calm period. A rehearsal at start-up would have to yield to clients, as that of plans does.
+The profiles of this part are by async-profiler, of single runs with 6M files and 40 columns. Their host took a quarter of the processors' time, so only their shares count.
+
+| Core-seconds during a first merge of 2M files, before | Directory | Three coordinators, distant, in a burst |
+| --- | --- | --- |
+| The compiler, the collector and other threads | 10.5, of which compiling 7.7 | 50.7, in a window of 39 s |
+| Checking results | 6.2 | 6.7 |
+| Indexing them | 3.9 | 10.8 |
+| The store's client | | 14.0, or 0.8 ms a ranged read |
+| Reading tasks; looking removes up; the pass over the adds | 2.0; 1.7; 0.4 | 3.4; 1.0; 0.2 |
+
+| Change | Why in this way |
+| --- | --- |
+| **The receiver stores a result's indexes as one object,** and the result names it. The others fetch it | A read in place of four builds, which took 11 ms. Asking the receiver would need a route, and a second way for when it is gone. Inside the result, they would make the commit read 48 MB |
+| **The commit fetches or builds the indexes that are lacking** | It had polled for the keeper, and given up after 1.5 s without progress. The keeper's lock for one core is gone too |
+| **A result waits for the store in a lane of its own** | As above. The look for a lost result, the marks and the indexes now go side by side |
+| **Tasks take the rows that the plan found** | Each coordinator had fetched the statistics again, while its task held one of seven places. The rows take 0.5 MB. If one of their runs has been compacted, the task judges the files as before |
+| **Queued tasks share a proof** | Plans already did |
+| **A rehearsal**, 120 times, on copies of 14,000 of the table's own files | Made-up files would have other kinds of column, and the compiled code would be thrown away. It costs about 6 core-seconds and the compiler's, once |
+| **[Folds](folded-results.md), and passing runs by their range** | |
+
+### Wrong guesses
+
+- **That cold code made the checks slow.** With the rehearsal they cost what they did without it, once both are scaled by the commits' cost in the same run. Their loops are compiled within the first second.
+  What the rehearsal spares is the compiler's own time, about half of it in one pair of noisy runs. Its threads wait for no turn, so they take the core that is kept for plans.
+  Half of the methods that are still compiled during a merge belong to other work.
+- **That the benchmark's workers were the limit.** They need 15 to 20 core-seconds, half for making statistics up and half for the product's own writer. That is 9 s on three cores, and about one on twenty.
+  They now upload each run in one request in place of three, and the report says when they were done.
+
+## Not built
+
+- **One PUT in turn for a result.** There are three rounds: the marks, the result and its witness. None holds a place among the tasks, so only the last result's count, for about 0.1 s.
+  The witness cannot go beside the result: after a crash between the two it would report a loss. Nor can it follow the answer, or a confirmed result could be replaced unnoticed.
+  Runs that are named after their merge and task need no marks, but every coordinator must first refuse such names in other commits. The 600 marks cost 0.6 core-seconds.
+- **A merge's commit without its lock.** Only a repeat of that commit waits for it, and would otherwise do the same work again. The sequencer's own following gives way.
+- **A plan from the index.** A merge's plan reads the tiles of its columns from the store, for 0.6 to 0.8 s at 60M files, though the index is on the local disk.
+  The planner charges all of a run's requests as 1,024 leaves, however many they are. Charging for each block would change ordinary plans too, and was not timed.

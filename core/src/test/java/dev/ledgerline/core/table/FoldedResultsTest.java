@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.run.RunId;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -138,6 +139,43 @@ class FoldedResultsTest {
     }
 
     @Test
+    void cleanupSparesAFoldWhileItsMergeIsOpenAndTakesItsInputsAfterwards() {
+        foldAll();
+        List<String> inputs = objects(".use").stream()
+                .map(mark -> mark.replace(".use", ".0"))
+                .toList();
+        assertThat(objects(".0")).containsAll(inputs).hasSizeGreaterThan(2 * TASKS);
+        sequencer.table().merges().list().stream()
+                .filter(other -> !other.id().equals(merge))
+                .forEach(other -> sequencer.table().merges().abandon(other.id()));
+        IntStream.range(0, 3).forEach(round -> sequencer.outliveRetention());
+
+        assertThat(member.table().merges().commit(merge)).isEqualTo(cluster.model.apply(allResults()));
+        assertThat(member.table().log().current().files().refs())
+                .anyMatch(run -> run.rows() == TASKS * FILES_OF_TASK && run.id().bornSlot() == RunId.parse(merge).bornSlot());
+        IntStream.range(0, 3).forEach(round -> sequencer.outliveRetention());
+
+        assertThat(objects(".0")).doesNotContainAnyElementsOf(inputs);
+        assertThat(objects(".fold")).isEmpty();
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aMemberFetchesAnothersFoldBeforeItLands() {
+        foldAll();
+        Cluster.Node far = cluster.startFarAway("far");
+        far.table().log().current();
+        do {
+            cluster.clock.advance(Duration.ofSeconds(1));
+        } while (far.ledger.warm(RunKeeper.Kind.RESULTS));
+
+        commit(member, 1);
+
+        RunRef folded = far.table().log().current().files().refs().get(1);
+        assertThat(far.table().log().storage().runs().open(folded).isSmallAndKept()).isTrue();
+    }
+
+    @Test
     void aDamagedFoldIsPassedOver() {
         foldAll();
         String name = objects(".fold-").get(0);
@@ -219,14 +257,18 @@ class FoldedResultsTest {
         return new Edit(adds, removes);
     }
 
-    private void commit(Cluster.Node node, int runs) {
+    private static Edit allResults() {
         Map<String, Long> adds = new HashMap<>();
         Set<String> removes = new HashSet<>();
         for (int task = 0; task < TASKS; task++) {
             adds.putAll(resultOf(task).adds());
             removes.addAll(resultOf(task).removes());
         }
-        assertThat(node.table().merges().commit(merge)).isEqualTo(cluster.model.apply(new Edit(adds, removes)));
+        return new Edit(adds, removes);
+    }
+
+    private void commit(Cluster.Node node, int runs) {
+        assertThat(node.table().merges().commit(merge)).isEqualTo(cluster.model.apply(allResults()));
         assertLanded(runs);
     }
 

@@ -1,0 +1,40 @@
+# How many runs a merge leaves
+
+## The problem
+
+At ten times the rates, three merges of 2M files landed as 900 runs of adds and 900 of removal records (40M files, 12 columns, distant store, three coordinators on four quiet cores each, one run).
+Small plans' median went from 48 ms to 1.5 s, and commits' p99 from 0.2 s to 4. The profile of the two followers in those seconds had two items.
+
+| Share of the requests' processor time | | For each run |
+| --- | --- | --- |
+| Plans | 47% | about 13 µs, of which half is one read of an index's leaf |
+| Commits' look-ups | 39% | about 7 µs, to open it and try its filter |
+
+At the usual rates the same shows as 4 ms more for each plan and each commit, for about 30 s. Compaction takes 64 runs at a time, on the sequencer alone.
+
+## Options
+
+| Option | |
+| --- | --- |
+| **Pass a run by its range of paths** | Built. A run of one part was opened and its filter tried, wherever its paths lay. Its reference now remembers the range. A task's removes always lie in a narrow one, and its adds do in a dated table. It does nothing for plans |
+| Make the results parts of one run | Not built. Parts must follow each other by path, and tasks' adds do not |
+| One index over many runs | Not built. Plans prune run by run, so it needs a new kind of section |
+| A cheaper search of a small index | Not built. Its cost is spread over a dozen steps, and halving it would still leave 6 ms a plan |
+| Always fold before the commit | Not built. By an earlier profile, merging and indexing take 7 µs a file, or 14 core-seconds, and 700 MB go to the store and back. That is more than all the rest of a merge, and its last group cannot begin before the last result |
+| Fold, and never wait | Not built. In a quick merge every group gets its last result near the end, so no fold would be ready |
+| The commit's receiver folds | Not built. Three commits may reach one coordinator, which has one core to spare |
+| **Every coordinator folds, and the commit waits if the table is crowded** | Built |
+
+## The design
+
+The tasks are cut into fixed groups of up to 64. Whoever first creates a group's claim merges its small runs, reads them back, stores their indexes, and then writes the fold.
+This is the compaction that would have followed, so it adds no work.
+
+- **When.** If the open merges' tasks and the live small runs are more than 448 together, or if a merge has been open for 30 s. A lone merge of 300 quick tasks lands as before, since it should take 6 s.
+  Real merges take minutes, and so most of their results land folded.
+- **Nothing rests on a fold.** It names its inputs, and counts only if they are the commit's. One that is damaged, lost or late is passed over. Results that repeat a path leave an empty fold, and the commit refuses them.
+- **The order of a commit's adds** is that of its entry. No fold replaces a run afterwards.
+- **No new format.** Release 0.4.0 never looks for these objects, and lands the results as they are. Cleanup goes by the merge's slot, which the folded runs carry.
+- **A claim is never taken back.** If its coordinator dies, the commit waits until no fold has come for 10 s, and lands that group's 60 runs.
+
+A first run, with three merges of 170,000 files on starved cores and a takeover among them, left 15 more runs and gave right answers.
