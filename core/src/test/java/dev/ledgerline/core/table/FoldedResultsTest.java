@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.run.RunId;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -141,9 +141,8 @@ class FoldedResultsTest {
     @Test
     void cleanupSparesAFoldWhileItsMergeIsOpenAndTakesItsInputsAfterwards() {
         foldAll();
-        List<String> inputs = objects(".use").stream()
-                .map(mark -> mark.replace(".use", ".0"))
-                .toList();
+        List<String> inputs =
+                objects(".use").stream().map(mark -> mark.replace(".use", ".0")).toList();
         assertThat(objects(".0")).containsAll(inputs).hasSizeGreaterThan(2 * TASKS);
         sequencer.table().merges().list().stream()
                 .filter(other -> !other.id().equals(merge))
@@ -152,7 +151,8 @@ class FoldedResultsTest {
 
         assertThat(member.table().merges().commit(merge)).isEqualTo(cluster.model.apply(allResults()));
         assertThat(member.table().log().current().files().refs())
-                .anyMatch(run -> run.rows() == TASKS * FILES_OF_TASK && run.id().bornSlot() == RunId.parse(merge).bornSlot());
+                .anyMatch(run -> run.rows() == TASKS * FILES_OF_TASK
+                        && run.id().bornSlot() == RunId.parse(merge).bornSlot());
         IntStream.range(0, 3).forEach(round -> sequencer.outliveRetention());
 
         assertThat(objects(".0")).doesNotContainAnyElementsOf(inputs);
@@ -172,7 +172,8 @@ class FoldedResultsTest {
         commit(member, 1);
 
         RunRef folded = far.table().log().current().files().refs().get(1);
-        assertThat(far.table().log().storage().runs().open(folded).isSmallAndKept()).isTrue();
+        assertThat(far.table().log().storage().runs().open(folded).isSmallAndKept())
+                .isTrue();
     }
 
     @Test

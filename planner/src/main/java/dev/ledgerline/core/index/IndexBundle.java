@@ -16,9 +16,9 @@ import java.util.Map;
 public final class IndexBundle {
     public static final IndexBundle EMPTY = new IndexBundle(Map.of());
 
-    final Map<String, ByteBuffer> objects;
+    final Map<String, byte[]> objects;
 
-    IndexBundle(Map<String, ByteBuffer> objects) {
+    IndexBundle(Map<String, byte[]> objects) {
         this.objects = objects;
     }
 
@@ -28,33 +28,32 @@ public final class IndexBundle {
 
     public ByteBuffer toBytes() {
         ByteSink out = new ByteSink(objects.entrySet().stream()
-                .mapToInt(object ->
-                        2 * object.getKey().length() + object.getValue().remaining())
+                .mapToInt(object -> 2 * object.getKey().length() + object.getValue().length)
                 .sum());
         objects.forEach((name, content) -> {
-            write(ByteBuffer.wrap(name.getBytes(UTF_8)), out);
+            write(name.getBytes(UTF_8), out);
             write(content, out);
         });
         out.writeInt(Pieces.checksum(out.bytes, 0, out.size));
         return ByteBuffer.wrap(out.bytes, 0, out.size);
     }
 
-    private static void write(ByteBuffer bytes, ByteSink out) {
-        out.writeVarint(bytes.remaining());
-        out.write(bytes.array(), bytes.position(), bytes.remaining());
+    private static void write(byte[] bytes, ByteSink out) {
+        out.writeVarint(bytes.length);
+        out.write(bytes, 0, bytes.length);
     }
 
-    /** @throws CorruptException if the object {@code name} is not as it was written */
+    /** Throws {@code corrupt} if the object {@code name} is not as it was written */
     public static IndexBundle read(String name, byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
         if (end < 0 || Pieces.checksum(bytes, 0, end) != LittleEndian.getInt(bytes, end)) {
             throw new CorruptException(name, "its checksum does not match");
         }
         ByteSource in = new ByteSource().wrap(Arrays.copyOf(bytes, end + ByteSource.SLACK_BYTES), 0, end);
-        Map<String, ByteBuffer> objects = new LinkedHashMap<>();
+        Map<String, byte[]> objects = new LinkedHashMap<>();
         try {
             while (in.remaining() > 0) {
-                objects.put(UTF_8.decode(next(in)).toString(), next(in));
+                objects.put(new String(next(in), UTF_8), next(in));
             }
         } catch (MalformedException e) {
             throw new CorruptException(name, String.valueOf(e.getMessage()), e);
@@ -62,8 +61,9 @@ public final class IndexBundle {
         return new IndexBundle(objects);
     }
 
-    private static ByteBuffer next(ByteSource in) {
+    private static byte[] next(ByteSource in) {
         int length = in.readCount(in.remaining());
-        return ByteBuffer.wrap(in.bytes, in.skip(length), length);
+        int start = in.skip(length);
+        return Arrays.copyOfRange(in.bytes, start, start + length);
     }
 }

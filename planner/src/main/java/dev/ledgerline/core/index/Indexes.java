@@ -189,7 +189,7 @@ public final class Indexes {
 
     /** Those indexes of a run that are open here, and that each process would otherwise build for itself. */
     public IndexBundle bundleOf(Run run, List<FacetStreams> columns) {
-        Map<String, ByteBuffer> objects = new LinkedHashMap<>();
+        Map<String, byte[]> objects = new LinkedHashMap<>();
         for (FacetStreams column : areStored(run.ref()) ? List.<FacetStreams>of() : columns) {
             ColumnIndex index = find(run, column);
             for (String name : index == null ? List.<String>of() : index.objectNames()) {
@@ -197,7 +197,7 @@ public final class Indexes {
                 if (content == null) {
                     return IndexBundle.EMPTY;
                 }
-                objects.put(name, ByteBuffer.wrap(content));
+                objects.put(name, content);
             }
         }
         return new IndexBundle(objects);
@@ -206,20 +206,19 @@ public final class Indexes {
     /** Takes a small run's index from a bundle, if it is there. The head comes last, as it does from a builder. */
     void adopt(Run run, FacetStreams column, IndexBundle bundle) {
         String headName = ColumnIndex.headName(run.ref().id(), column);
-        ByteBuffer content = bundle.objects.get(headName);
-        if (content == null) {
+        byte[] head = bundle.objects.get(headName);
+        if (head == null) {
             return;
         }
-        byte[] head = Arrays.copyOfRange(content.array(), content.position(), content.limit());
         ColumnIndex index = new ColumnIndex(run.ref(), column, local, head);
         for (String name : index.head.pieces.names()) {
-            ByteBuffer piece = bundle.objects.get(name);
+            byte[] piece = bundle.objects.get(name);
             if (piece == null) {
                 throw CorruptException.missing(name);
             }
-            local.create(name, piece);
+            local.create(name, ByteBuffer.wrap(piece));
         }
-        local.create(headName, content);
+        local.create(headName, ByteBuffer.wrap(head));
         remember(run, column, index);
     }
 
