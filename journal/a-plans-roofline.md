@@ -26,7 +26,7 @@ So a real plan adds about 6 ms to its looks: MinIO's own millisecond, the calls 
 | Collections, at ten times the rates | A cycle of marking and five pauses each second | [Below](#the-collector) |
 | Sending | In one run, 7 of 1,274 plans of about a megabyte took 24 to 156 ms more to arrive. In the next, none did | Nothing. The times are near multiples of 40 ms, the delay of an acknowledgement. A bare socket showed such waits over loopback with BBR, but too seldom to tell it from the machine's noise |
 
-Reading the scheduler for the fill showed a second fault. The background could begin a call only while fewer than 48 of any class were in flight, and a sequencer's log holds 35 to 60.
+Reading the scheduler for the fill showed a second fault. The background could begin a call only while fewer than 48 of any class were in flight, and by arithmetic a sequencer's log holds 35 to 60.
 So the busier a table was, the less its compaction could read. The log's calls now raise that limit, up to 72.
 
 ## Processor time
@@ -37,7 +37,7 @@ The mean plan at 60M files has 2,300 files, or 400 KB of JSON. A prototype witho
 | --- | --- | --- |
 | Sending, nearly all in the kernel | 24% | A bare socket takes 0.11 ms for 430 KB in writes of 64 KiB, and 0.08 in writes of 256 KiB |
 | Unpacking and printing entries | 22% | Both move whole words already |
-| Searching indexes, of which a quarter is reading their pages | 21% | About 40 reads |
+| Searching indexes, of which a quarter is reading their pages | 21% | The prototype made 40 to 100 reads |
 | SQL | 5% | [Now a fourteenth of that](reading-sql.md) |
 | The proof | 5% | A few calls to open a file |
 | HTTP, admission, copies and the rest | 23% | |
