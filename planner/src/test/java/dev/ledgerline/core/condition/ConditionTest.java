@@ -79,7 +79,7 @@ class ConditionTest {
                 "in is between like escape distinct from isnull notnull symmetric binary as cast try_cast key_set"
                         + " date timestamp with double precision x case select interval ilike xor key order current number day";
 
-        for (String name : keywords.split(" ")) {
+        for (String name : keywords.split(" ", -1)) {
             for (String sql :
                     List.of("? = 1", "2 > ?", "NOT ? IN (1, 2) AND ? NOT IN (3)", "(? IS NULL) OR ? BETWEEN 1 AND 2")) {
                 assertThat(SqlReader.read(sql.replace("?", name)))
