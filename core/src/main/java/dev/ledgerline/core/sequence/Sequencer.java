@@ -230,7 +230,8 @@ public final class Sequencer {
                 && (left.isNegative() || !Trace.get(Phase.TURN, () -> platform.acquire(ticket.settled, left)))) {
             throw withdraw(ticket) ? tooSlow() : LogCheck.outcomeUnknown("it is too slow");
         }
-        Trace.explain(Phase.TURN, Phase.WRITE, ticket.writeNanos);
+        // The commits of a batch share their trace.
+        Trace.explainLongest(Phase.TURN, Phase.WRITE, ticket.writeNanos);
         if (ticket.failure != null) {
             throw ticket.failure;
         }

@@ -158,6 +158,16 @@ public final class Trace {
         }
     }
 
+    /** Like {@link #explain}, for one of several waits that overlap. The phase {@code to} gets no more than the longest. */
+    public static void explainLongest(Phase from, Phase to, long amountNanos) {
+        Trace trace = current();
+        if (trace != null) {
+            synchronized (trace) {
+                trace.reassign(from, to, amountNanos - trace.nanos[to.ordinal()]);
+            }
+        }
+    }
+
     /** While the caller waits for jobs that it {@linkplain #carry carried}, the time is theirs. */
     static Span awaitOthers() {
         return leaveProcessorFor(null);

@@ -35,6 +35,18 @@ class TraceTest {
     }
 
     @Test
+    void waitsThatOverlapAreExplainedByTheLongest() {
+        trace.work(() -> {
+            Trace.run(Phase.TURN, () -> now.addAndGet(4_000));
+            Trace.explainLongest(Phase.TURN, Phase.WRITE, 1_000);
+            Trace.explainLongest(Phase.TURN, Phase.WRITE, 1_500);
+            Trace.explainLongest(Phase.TURN, Phase.WRITE, 1_200);
+        });
+
+        assertThat(trace.nanosByPhase()).isEqualTo(Map.of(Phase.TURN, 2_500L, Phase.WRITE, 1_500L));
+    }
+
+    @Test
     void parallelWorkOnPooledThreadsSharesItsTime() {
         Phaser together = new Phaser(4) {
             @Override
