@@ -82,6 +82,19 @@ class FoldedResultsTest {
     }
 
     @Test
+    void aClaimThatComesLateGetsItsOwnTime() {
+        crowd();
+        handIn(TASKS);
+        long claimNanos = cluster.clock.nanoTime() + Duration.ofSeconds(5).toNanos();
+        sequencer.store.failAt(Kind.CREATE.of(".fold-"));
+        member.pauseAt(step -> cluster.clock.nanoTime() > claimNanos, () -> fold(sequencer));
+
+        commit(member, TASKS);
+
+        assertThat(Duration.ofNanos(cluster.clock.nanoTime() - claimNanos)).isGreaterThan(Duration.ofSeconds(10));
+    }
+
+    @Test
     void aGroupThatAnotherHasClaimedIsLeftToIt() {
         crowd();
         handIn(TASKS);

@@ -27,8 +27,9 @@ public final class Folds {
     /** Each costs every plan about 13 µs. A lone merge of a few hundred tasks stays below this, and lands at once. */
     private static final int MOST_SMALL_RUNS = 448;
 
-    private static final String FOLD = "fold-";
-    private static final String CLAIM = "folding-";
+    private static final String STEM = "fold";
+    private static final String FOLD = STEM + "-";
+    private static final String CLAIM = STEM + "ing-";
 
     private final Storage storage;
     private final Entry.MergeOpened merge;
@@ -87,6 +88,15 @@ public final class Folds {
                 .filter(group -> names.contains(nameOf(group)))
                 .boxed()
                 .toList();
+    }
+
+    /** How many claims and folds there are. */
+    int stepsTaken() {
+        return groups() == 0
+                ? 0
+                : storage.store()
+                        .list(merge.id().objectName(STEM), "", 2 * groups())
+                        .size();
     }
 
     List<Fold> readAll() {

@@ -59,9 +59,10 @@ public final class MergeObjects {
 
     /** Returns the plan that counts, since two attempts at one opening can share an id. */
     public MergePlan writePlan(MergePlan plan, @Nullable PlannedRows rows) {
-        Future<?> beside = plan.rows() == null || rows == null
+        Long number = plan.rows();
+        Future<?> beside = number == null || rows == null
                 ? CompletableFuture.completedFuture(null)
-                : storage.resources().cores().submitBlocking(Executors.callable(() -> write(plan.rows(), rows)));
+                : storage.resources().cores().submitBlocking(Executors.callable(() -> write(number, rows)));
         boolean isFirst = Envelope.MERGE_PLAN.create(storage.store(), id.objectName(PLAN), plan);
         Cores.await(beside);
         return isFirst ? plan : plan();

@@ -89,14 +89,15 @@ public final class ResultFolder {
         for (TableState state = table.head().peek();
                 state.merge(merge.id()).isPresent() && platform.nanoTime() - progressNanos < STANDSTILL.toNanos();
                 state = table.head().peek()) {
+            if (folds.list().size() == folds.groups()) {
+                return;
+            }
             // Earlier merges' groups go first.
             for (Entry.MergeOpened each :
                     state.merges().subList(0, state.merges().indexOf(merge) + 1)) {
-                int done = new Folds(storage, each).list().size();
-                if (each.equals(merge) && done == folds.groups()) {
-                    return;
-                } else if (done > most.getOrDefault(each.id(), 0)) {
-                    most.put(each.id(), done);
+                int steps = new Folds(storage, each).stepsTaken();
+                if (steps > most.getOrDefault(each.id(), 0)) {
+                    most.put(each.id(), steps);
                     progressNanos = platform.nanoTime();
                 }
             }
