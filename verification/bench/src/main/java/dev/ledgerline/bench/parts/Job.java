@@ -8,6 +8,7 @@ import dev.ledgerline.bench.history.Recovery;
 import dev.ledgerline.bench.history.Report;
 import dev.ledgerline.bench.history.Window;
 import dev.ledgerline.bench.load.Fleet;
+import dev.ledgerline.bench.load.HeapRoom;
 import dev.ledgerline.bench.load.LoadGenerator;
 import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.bench.model.TableSpec;
@@ -70,6 +71,7 @@ public final class Job {
                 TimeUse timeUse = new TimeUse(cluster, workspace, settings.cores(), session::nowMicros);
                 Threads timers = new Threads("job")) {
             describe(session.model().spec(), workspace, settings, out);
+            HeapRoom.makeFor(session);
             Duration lead = Duration.ofMillis(LEAD_MILLIS + load.writers());
             Instant start = Instant.now().plus(lead);
             long startNanos = System.nanoTime() + lead.toNanos();

@@ -1,0 +1,24 @@
+package dev.ledgerline.bench.load;
+
+import dev.ledgerline.bench.history.LoadSettings;
+import java.lang.ref.Reference;
+
+/**
+ * Grows the load's heap before anything is timed. Hundreds of merge workers that start at once would grow it otherwise, and
+ * on a virtual machine that stops every thread for seconds, which would count as the coordinators' waits.
+ */
+public final class HeapRoom {
+    private static final int BYTES_PER_MERGED_FILE = 1_500;
+    private static final int PIECE_BYTES = 128 << 10;
+
+    private HeapRoom() {}
+
+    /** The launcher has the collector keep what it has once taken. */
+    public static void makeFor(Session session) {
+        LoadSettings load = session.settings();
+        long files = load.merges() * load.mergeFilesIn(session.model().spec());
+        long bytes =
+                Math.min(files * BYTES_PER_MERGED_FILE, Runtime.getRuntime().maxMemory() / 3);
+        Reference.reachabilityFence(new byte[Math.toIntExact(bytes / PIECE_BYTES)][PIECE_BYTES]);
+    }
+}
