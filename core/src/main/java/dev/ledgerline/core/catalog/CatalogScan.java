@@ -66,7 +66,7 @@ public final class CatalogScan {
         this.cores = cores;
     }
 
-    /** @param likelyNames about the same as the catalog's, by which the first scan is cut */
+    /** The first scan is cut by {@code likelyNames}, which are about the same as those of the catalog. */
     public NavigableMap<String, Entry> run(Supplier<List<String>> likelyNames) {
         List<String> known = lastCuts;
         List<String> cuts = known == null ? cutsAmong(likelyNames.get()) : known;

@@ -8,7 +8,7 @@ import java.lang.ref.Reference;
  * on a virtual machine that stops every thread for seconds, which would count as the coordinators' waits.
  */
 public final class HeapRoom {
-    private static final int BYTES_PER_MERGED_FILE = 1_500;
+    private static final int BYTES_PER_MERGED_FILE = 2_000;
     private static final int PIECE_BYTES = 128 << 10;
 
     private HeapRoom() {}
@@ -18,7 +18,7 @@ public final class HeapRoom {
         LoadSettings load = session.settings();
         long files = load.merges() * load.mergeFilesIn(session.model().spec());
         long bytes =
-                Math.min(files * BYTES_PER_MERGED_FILE, Runtime.getRuntime().maxMemory() / 3);
+                Math.min(files * BYTES_PER_MERGED_FILE, Runtime.getRuntime().maxMemory() * 2 / 3);
         Reference.reachabilityFence(new byte[Math.toIntExact(bytes / PIECE_BYTES)][PIECE_BYTES]);
     }
 }
