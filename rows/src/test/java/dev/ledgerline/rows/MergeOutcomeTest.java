@@ -22,6 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a merge reports, and what it leaves, when it is cut short. */
 class MergeOutcomeTest {
+    /** Only a merge that workers may share stores its source. */
+    private static final RewriteOptions SHARED = new RewriteOptions(false, 2, false, null);
+
+    private RewriteOptions options = RewriteOptions.DEFAULTS;
+
     private static final Proxy.Answer NO_SUCH_MERGE = problem(404, "not_found");
 
     @AutoClose
@@ -52,6 +57,7 @@ class MergeOutcomeTest {
 
     @Test
     void aMergeThatFailsToOpenDeletesItsSource() {
+        options = SHARED;
         assertMergeFails(
                 ErrorCode.FORBIDDEN, call -> call.is("POST", ".*/merges") ? problem(403, "forbidden") : call.forward());
 
@@ -60,6 +66,7 @@ class MergeOutcomeTest {
 
     @Test
     void vacuumDeletesTheSourceOfAMergeThatStallsBeforeItOpensAndTheMergeStartsAgain() throws IOException {
+        options = SHARED;
         Store folder = cluster.store("t");
         AtomicBoolean vacuumed = new AtomicBoolean();
 
@@ -87,7 +94,7 @@ class MergeOutcomeTest {
     private void mergeBehind(Proxy.Script script) throws IOException {
         try (Proxy proxy = new Proxy(cluster, Duration.ofMinutes(1), script)) {
             Path source = cluster.file("id,kg\n1,20\n");
-            new Rows(proxy.client).merge("t", source, List.of("id"), TextOptions.DEFAULTS, RewriteOptions.DEFAULTS);
+            new Rows(proxy.client).merge("t", source, List.of("id"), TextOptions.DEFAULTS, options);
         }
     }
 

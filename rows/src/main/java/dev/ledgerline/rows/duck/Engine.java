@@ -41,6 +41,8 @@ public final class Engine implements AutoCloseable {
 
     private static final int INLINE_TEXTS = 4;
 
+    private static final int FILES_PER_THREAD = 16;
+    private static final long BYTES_PER_THREAD = 256 << 10;
     private static final Pattern WRAPPING = Pattern.compile(
             "^(?:(?:Invalid Input Error|Error): |Attempting to execute an unsuccessful[^\\n]*\\n)+|\\n\\nLINE \\d+:[\\s\\S]*");
 
@@ -48,6 +50,7 @@ public final class Engine implements AutoCloseable {
     private final Scratch scratch;
     private final List<String> lists = new ArrayList<>();
     private List<Path> reach = List.of();
+    private int threads = 1;
     private int names;
     private boolean streaming;
 
@@ -70,6 +73,11 @@ public final class Engine implements AutoCloseable {
 
     public static Engine open() {
         return open(System.getenv(MEMORY_VARIABLE));
+    }
+
+    /** One with a single thread, until it is told to {@link #expect} more. Waking others would cost each statement more. */
+    public static Engine openSmall() {
+        return open(System.getenv(MEMORY_VARIABLE), 1);
     }
 
     static Engine open(@Nullable String memory) {
@@ -112,6 +120,16 @@ public final class Engine implements AutoCloseable {
 
     public Scratch scratch() {
         return scratch;
+    }
+
+    /** Gives an engine that was {@linkplain #openSmall opened small} threads for reading so much. */
+    public void expect(int files, long bytes) {
+        long wanted = Math.min(
+                Runtime.getRuntime().availableProcessors(), 1 + files / FILES_PER_THREAD + bytes / BYTES_PER_THREAD);
+        if (wanted > threads) {
+            threads = (int) wanted;
+            execute("SET threads = " + threads);
+        }
     }
 
     /** From now on, and for good, SQL reaches no file outside these folders and the scratch folder. */

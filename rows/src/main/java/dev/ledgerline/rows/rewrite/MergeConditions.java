@@ -14,11 +14,18 @@ record MergeConditions(RowExpression delete, RowExpression update, RowExpression
     private static final String ROLE = "A merge's condition";
 
     static MergeConditions of(Engine engine, MergeClauses clauses, Instant now) {
-        RowExpression.stopClock(engine, now);
-        return new MergeConditions(
+        MergeConditions conditions = new MergeConditions(
                 RowExpression.of(engine, clauses.deleteIf(), ROLE),
                 RowExpression.of(engine, clauses.updateIf(), ROLE),
                 RowExpression.of(engine, clauses.insertIf(), ROLE));
+        if (!conditions.areTruthValues()) {
+            RowExpression.stopClock(engine, now);
+        }
+        return conditions;
+    }
+
+    private boolean areTruthValues() {
+        return all().allMatch(RowExpression::isTruthValue);
     }
 
     /** The names that follow {@code source.} in any of them. */
@@ -40,6 +47,9 @@ record MergeConditions(RowExpression delete, RowExpression update, RowExpression
 
     /** Refuses conditions that make no sense for this table and these source rows. */
     void requireFit(Engine engine, TableDefinition table, String rows) {
+        if (areTruthValues()) {
+            return;
+        }
         all().forEach(condition -> condition.requireSingleColumns(ROLE, List.of(SOURCE, TARGET), table.schema()));
         engine.columnsOf(
                 "SELECT 1 FROM %1$s AS source, (%2$s) AS target WHERE %3$s OR %4$s UNION ALL SELECT 1 FROM %1$s AS source WHERE %5$s"
@@ -51,6 +61,9 @@ record MergeConditions(RowExpression delete, RowExpression update, RowExpression
 
     /** With exact literals, which depend on the types of both sides. */
     MergeConditions exact(Engine engine, TableDefinition table, String rows) {
+        if (areTruthValues()) {
+            return this;
+        }
         String source = "FROM " + engine.keep("FROM " + rows + " LIMIT 0") + " AS source";
         String both = "%s, (%s) AS target".formatted(source, FileScan.of(engine, table, List.of()));
         return new MergeConditions(

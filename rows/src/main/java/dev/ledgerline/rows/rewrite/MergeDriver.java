@@ -19,12 +19,11 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.SideBySide;
-import dev.ledgerline.core.staging.WriteNotes;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.rows.data.TableFolder;
+import dev.ledgerline.rows.duck.Engine;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
@@ -48,6 +47,9 @@ final class MergeDriver {
     private static final int MAX_TASKS = 1_000;
     private static final int FILES_PER_TASK = 2_000;
     private static final long BYTES_PER_TASK = 256L << 20;
+    /** A longer source is likely to be shared, and is stored while its keys are sent. */
+    private static final long STORED_AHEAD_BYTES = 1 << 20;
+
     private static final Duration POLL = Duration.ofMillis(100);
     private static final long LONGEST_BACKOFF_MILLIS = 5_000;
 
@@ -81,63 +83,48 @@ final class MergeDriver {
         return Cores.await(opening);
     }
 
-    /** @param where holds for every row that the work may touch */
-    <T> T change(String where, Work work, Function<PreparedMerge, T> finish) {
-        Store store = store();
+    /**
+     * @param engine a confined one, which does the work if that is a single task
+     * @param where holds for every row that the work may touch
+     */
+    <T> T change(Engine engine, String where, Work work, Function<PreparedMerge, T> finish) {
+        Task.Own own = new Task.Own(engine, null);
         return repeat(() -> {
             TableInfo read = withSameColumns(table.describe());
-            return finish.apply(complete(store, read, open(read, where, work), work, staging -> {}));
+            return finish.apply(complete(own, read, open(read, where, work, () -> {}), work, staging -> {}));
         });
     }
 
     /**
-     * Workers need the source from the moment that the merge opens, which is before it has a folder to list it in. Until
-     * then a writer's note does, for vacuum.
-     *
      * @param where is asked at each attempt, since key sets expire
+     * @param rows in the engine's scratch folder
      * @param workOn makes the work, given the source's name in the store
      */
     <T> T withSource(
+            Engine engine,
             Supplier<String> where,
             Path rows,
             Function<String, Work.WithSource> workOn,
             Function<PreparedMerge, T> finish) {
-        Store store = store();
-        WriteNotes notes = new WriteNotes(store, Platform.system());
         return repeat(() -> {
-            Work.WithSource work = workOn.apply(Staging.newSourceName());
-            List<String> source = List.of(work.source());
-            List<String> noteNames = new ArrayList<>();
-            Runnable storeSource = () -> {
-                noteNames.addAll(notes.write(tableId, source));
-                store.putFile(work.source(), rows);
-            };
+            SharedSource source = new SharedSource(store(), tableId, rows);
+            Work.WithSource work = workOn.apply(source.name());
             FutureTask<String> sendKeys = new FutureTask<>(where::get);
-            SideBySide.run(Platform.system(), List.of(storeSource, sendKeys));
+            SideBySide.run(
+                    Platform.system(),
+                    rows.toFile().length() > STORED_AHEAD_BYTES ? List.of(source::store, sendKeys) : List.of(sendKeys));
             TableInfo read;
             MergeInfo opened;
             try {
                 read = withSameColumns(table.describe());
-                opened = open(read, Cores.await(sendKeys), work);
+                opened = open(read, Cores.await(sendKeys), work, source::store);
             } catch (LedgerlineException e) {
-                discard(source, () -> notes.withdraw(noteNames));
+                source.discard();
                 throw e;
             }
-            return finish.apply(complete(store, read, opened, work, staging -> {
-                staging.announce(tableId, read.version(), source);
-                notes.withdraw(noteNames);
-            }));
+            return finish.apply(complete(
+                    new Task.Own(engine, rows), read, opened, work, staging -> source.handTo(staging, read.version())));
         });
-    }
-
-    /** A merge that has opened unseen has no use for its source either, since nobody will commit it. */
-    private void discard(List<String> source, Runnable afterwards) {
-        try {
-            store().delete(source);
-            afterwards.run();
-        } catch (LedgerlineException e) {
-            LOG.warn("The merge's source is left for vacuum to delete: {}", e.detail());
-        }
     }
 
     private TableInfo withSameColumns(TableInfo read) {
@@ -168,15 +155,20 @@ final class MergeDriver {
         }
     }
 
-    private MergeInfo open(TableInfo read, String where, Work work) {
+    /** @param share runs first if workers are to take part */
+    private MergeInfo open(TableInfo read, String where, Work work, Runnable share) {
         int tasks = options.tasks() != 0
                 ? options.tasks()
                 : countTasks(PlanRequest.where(where).at(At.version(read.version())));
+        boolean isShared = tasks > 1 || options.workersOnly();
+        if (isShared) {
+            share.run();
+        }
         // Packing may have moved the files since, and yields only from the opening on.
         MergeRequest request = MergeRequest.of(where, tasks);
         return table.openMerge((read.definition().packsInTurns() ? request : request.withReadVersion(read.version()))
                 .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
-                .withWork(tasks > 1 || options.workersOnly() ? work.toJson() : null)
+                .withWork(isShared ? work.toJson() : null)
                 .withOperation(work.operation())
                 .withMergeKey(
                         work instanceof Work.Upsert upsert
@@ -186,24 +178,17 @@ final class MergeDriver {
     }
 
     private PreparedMerge complete(
-            Store store, TableInfo described, MergeInfo opened, Work work, Consumer<Staging> prepare) {
+            Task.Own own, TableInfo described, MergeInfo opened, Work work, Consumer<Staging> prepare) {
         MergeClient merge = table.merge(opened.id());
-        Staging staging = new Staging(store, opened.id());
+        Staging staging = new Staging(store(), opened.id());
         try {
             prepare.accept(staging);
             TableInfo read = described.version() == opened.readVersion()
                     ? described
                     : withSameColumns(Task.asRead(table, opened));
-            try {
-                completeTasks(read, opened, work, staging);
-            } catch (LedgerlineException e) {
-                throw hasLostSource(opened, work)
-                        ? LedgerlineException.conflict(
-                                "The merge's source was deleted from the table's folder. Nothing was changed.",
-                                read.version())
-                        : e;
-            }
-            Task.Counts total = addUp(staging, opened.tasks());
+            Task.Counts total = opened.work() == null
+                    ? completeAlone(own, read, opened, work, staging)
+                    : completeWithWorkers(read, opened, work, staging);
             RewriteReport report = new RewriteReport(
                     read.version(),
                     opened.files(),
@@ -218,6 +203,30 @@ final class MergeDriver {
             cleanUp(merge);
             throw e;
         }
+    }
+
+    /** Nobody else knows its work, so it takes no lease and leaves no note. */
+    private Task.Counts completeAlone(Task.Own own, TableInfo read, MergeInfo opened, Work work, Staging staging) {
+        try {
+            return Task.run(own, table, read, opened, work, 0);
+        } catch (LedgerlineException e) {
+            // If the merge was abandoned, this says so.
+            List<Integer> unused = missingTasks(opened, staging);
+            throw e;
+        }
+    }
+
+    private Task.Counts completeWithWorkers(TableInfo read, MergeInfo opened, Work work, Staging staging) {
+        try {
+            completeTasks(read, opened, work, staging);
+        } catch (LedgerlineException e) {
+            throw hasLostSource(opened, work)
+                    ? LedgerlineException.conflict(
+                            "The merge's source was deleted from the table's folder. Nothing was changed.",
+                            read.version())
+                    : e;
+        }
+        return addUp(staging, opened.tasks());
     }
 
     /** Vacuum takes the source of a command that was paused for a day before it had withdrawn its note. */

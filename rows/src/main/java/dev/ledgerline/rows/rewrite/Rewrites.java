@@ -25,6 +25,7 @@ import java.util.function.Function;
  */
 public final class Rewrites {
     private final TableClient table;
+    private final TableInfo info;
     private final TableDefinition definition;
     private final MergeDriver driver;
 
@@ -34,6 +35,7 @@ public final class Rewrites {
 
     Rewrites(LedgerlineClient client, String name, TableInfo info, RewriteOptions options) {
         table = client.table(name).withId(info.id()).withDeletionVectors();
+        this.info = info;
         definition = info.definition();
         // Such a change may plan no file, and so would never be refused by the coordinator.
         CharPadding.requireRemoved(definition);
@@ -46,14 +48,13 @@ public final class Rewrites {
 
     <T> T delete(String where, Function<PreparedMerge, T> finish) {
         Work.Delete work = new Work.Delete(where, now());
-        String condition;
-        try (Engine engine = Engine.open()) {
-            engine.confineTo(List.of());
-            condition = DeleteRule.of(engine, table.name(), definition, where, work.now())
+        try (Engine engine = Engine.openSmall()) {
+            Task.confine(engine, info);
+            String condition = DeleteRule.of(engine, table.name(), definition, where, work.now())
                     .selection()
                     .scanCondition();
+            return driver.change(engine, condition, work, finish);
         }
-        return driver.change(condition, work, finish);
     }
 
     public RewriteReport update(List<Assignment> set, String where) {
@@ -62,21 +63,21 @@ public final class Rewrites {
 
     <T> T update(List<Assignment> set, String where, Function<PreparedMerge, T> finish) {
         Work.Update work = new Work.Update(set, where, now());
-        String condition;
-        try (Engine engine = Engine.open()) {
-            engine.confineTo(List.of());
-            condition = new UpdateRule(engine, table.name(), definition, work)
+        try (Engine engine = Engine.openSmall()) {
+            Task.confine(engine, info);
+            String condition = new UpdateRule(engine, table.name(), definition, work)
                     .selection()
                     .scanCondition();
+            return driver.change(engine, condition, work, finish);
         }
-        return driver.change(condition, work, finish);
     }
 
     /** Replaces the rows that meet the condition by those of the file, which must all meet it. */
     <T> T overwrite(Path file, String where, TextOptions text, Function<PreparedMerge, T> finish) {
-        try (Engine engine = Engine.open()) {
+        try (Engine engine = Engine.openSmall()) {
+            engine.expect(1, file.toFile().length());
             String rows = Source.read(engine, definition, List.of(file), text).run(engine::keep);
-            engine.confineTo(List.of());
+            Task.confine(engine, info);
             Instant now = now();
             Selection selection =
                     DeleteRule.of(engine, table.name(), definition, where, now).selection();
@@ -87,7 +88,7 @@ public final class Rewrites {
                         + " of the new rows, so a repeat of this overwrite would double them. Nothing was written.");
             }
             return driver.withSource(
-                    () -> condition, stage(engine, rows), name -> new Work.Overwrite(name, where, now), finish);
+                    engine, () -> condition, stage(engine, rows), name -> new Work.Overwrite(name, where, now), finish);
         }
     }
 
@@ -108,7 +109,8 @@ public final class Rewrites {
         if (keys.isEmpty()) {
             throw LedgerlineException.badRequest("Name at least one key column.");
         }
-        try (Engine engine = Engine.open()) {
+        try (Engine engine = Engine.openSmall()) {
+            engine.expect(1, file.toFile().length());
             Instant now = now();
             MergeConditions conditions = MergeConditions.of(engine, clauses, now);
             // A row without a key matches nothing, so it counts only where it would be inserted.
@@ -118,7 +120,7 @@ public final class Rewrites {
             MergeSource source = MergeSource.read(
                     engine, definition, file, read, keys, clauses.newestBy(), conditions.sourceColumns());
             // So far, the conditions have only been parsed.
-            engine.confineTo(List.of());
+            Task.confine(engine, info);
             String rows = source.rows();
             // An empty file may lack the columns that the conditions name.
             MergeClauses applied = source.isEmpty() ? MergeClauses.UPSERT : clauses;
@@ -126,6 +128,7 @@ public final class Rewrites {
                 conditions.requireFit(engine, definition, rows);
             }
             return driver.withSource(
+                    engine,
                     () -> KeyCondition.send(engine, rows, keys, table, definition),
                     stage(engine, rows),
                     name -> new Work.Upsert(

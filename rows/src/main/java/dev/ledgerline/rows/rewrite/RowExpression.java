@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.rows.duck.Engine;
@@ -15,11 +16,14 @@ import java.util.Map;
 /**
  * A user's SQL that is known to be one expression, with the same value in every attempt at a task.
  *
- * @param sql in parentheses
+ * @param sql in parentheses, unless it is one word
  */
 record RowExpression(String sql, JsonNode tree) {
     /** @param role begins a refusal, as in "The condition" */
     static RowExpression of(Engine engine, String text, String role) {
+        if (isTruthValue(text)) {
+            return new RowExpression(text, MissingNode.getInstance());
+        }
         // The line breaks end a comment. Text that parses both bare and in parentheses is one expression.
         String sql = "(\n" + text + "\n)";
         Introspection.parse(engine, "SELECT 1 WHERE " + text);
@@ -34,9 +38,18 @@ record RowExpression(String sql, JsonNode tree) {
         return new RowExpression(sql, tree);
     }
 
+    /** As a merge's unused clauses are. It needs no check. */
+    private static boolean isTruthValue(String sql) {
+        return sql.equals(MergeClauses.ALWAYS) || sql.equals(MergeClauses.NEVER);
+    }
+
+    boolean isTruthValue() {
+        return isTruthValue(sql);
+    }
+
     /** The same with {@link ExactLiterals}, given a {@code FROM} clause that has its columns. */
     RowExpression exact(Engine engine, String from) {
-        return new RowExpression(ExactLiterals.ofExpression(engine, from, sql), tree);
+        return isTruthValue() ? this : new RowExpression(ExactLiterals.ofExpression(engine, from, sql), tree);
     }
 
     /** Makes {@code now()} and its like mean this instant, whenever a task runs. */

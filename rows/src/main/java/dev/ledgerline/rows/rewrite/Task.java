@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at one task of a merge, an update or a delete. It first reads only the columns that decide a match, then rewrites
@@ -66,6 +67,13 @@ public final class Task {
                     rowsReliedOn + other.rowsReliedOn);
         }
     }
+
+    /**
+     * What the process that runs a task has already.
+     *
+     * @param source null if it must be fetched
+     */
+    record Own(Engine engine, @Nullable Path source) {}
 
     private Task(Engine engine, MergeClient merge, TableInfo read, long readVersion) {
         this.engine = engine;
@@ -125,44 +133,56 @@ public final class Task {
 
     /** @param read the table at the merge's read version, or at a later one if that has expired */
     static void run(TableClient table, TableInfo read, MergeInfo merge, Work work, int number) {
-        try (Engine engine = Engine.open()) {
-            engine.confineTo(Stream.of(read.location(), read.root())
-                    .filter(folder -> folder != null && !TableFolder.isRemote(folder))
-                    .map(Path::of)
-                    .toList());
-            Task task = new Task(engine, table.merge(merge.id()), read, merge.readVersion());
-            if (work instanceof Work.Upsert upsert) {
-                task.upsert(upsert, number, merge.tasks());
-            } else if (work instanceof Work.Update update) {
-                task.rewrite(new UpdateRule(engine, table.name(), task.table, update), number);
-            } else if (work instanceof Work.Overwrite overwrite) {
-                task.rewrite(
-                        DeleteRule.of(engine, table.name(), task.table, overwrite.where(), overwrite.now()), number);
-                if (number == merge.tasks() - 1) {
-                    task.insert(overwrite);
-                }
-            } else {
-                Work.Delete delete = (Work.Delete) work;
-                task.rewrite(DeleteRule.of(engine, table.name(), task.table, delete.where(), delete.now()), number);
-            }
-            task.handIn(number);
+        try (Engine engine = Engine.openSmall()) {
+            confine(engine, read);
+            Counts unused = run(new Own(engine, null), table, read, merge, work, number);
         }
     }
 
-    private Path fetchSource(Work.WithSource work) {
-        return folder.fetch(List.of(DataFile.of(work.source(), 0)), engine.scratch())
-                .get(0)
-                .path();
+    /** A writer's SQL is to reach nothing but that table. */
+    static void confine(Engine engine, TableInfo table) {
+        engine.confineTo(Stream.of(table.location(), table.root())
+                .filter(folder -> folder != null && !TableFolder.isRemote(folder))
+                .map(Path::of)
+                .toList());
     }
 
-    private void insert(Work.Overwrite work) {
-        String rows =
-                "FROM read_parquet(" + engine.fileList(List.of(fetchSource(work))) + ", hive_partitioning = false)";
+    static Counts run(Own own, TableClient table, TableInfo read, MergeInfo merge, Work work, int number) {
+        Engine engine = own.engine();
+        Task task = new Task(engine, table.merge(merge.id()), read, merge.readVersion());
+        if (work instanceof Work.Upsert upsert) {
+            task.upsert(upsert, task.sourceOf(upsert, own), number, merge.tasks());
+        } else if (work instanceof Work.Update update) {
+            task.rewrite(new UpdateRule(engine, table.name(), task.table, update), number);
+        } else if (work instanceof Work.Overwrite overwrite) {
+            task.rewrite(DeleteRule.of(engine, table.name(), task.table, overwrite.where(), overwrite.now()), number);
+            if (number == merge.tasks() - 1) {
+                task.insert(task.sourceOf(overwrite, own));
+            }
+        } else {
+            Work.Delete delete = (Work.Delete) work;
+            task.rewrite(DeleteRule.of(engine, table.name(), task.table, delete.where(), delete.now()), number);
+        }
+        return task.handIn(number, merge.work() != null);
+    }
+
+    private Path sourceOf(Work.WithSource work, Own own) {
+        Path source = own.source() != null
+                ? own.source()
+                : folder.fetch(List.of(DataFile.of(work.source(), 0)), engine.scratch())
+                        .get(0)
+                        .path();
+        engine.expect(1, source.toFile().length());
+        return source;
+    }
+
+    private void insert(Path source) {
+        String rows = "FROM read_parquet(" + engine.fileList(List.of(source)) + ", hive_partitioning = false)";
         insertedRows = store(FileWriter.requireRows(writer.write(rows), engine.number("SELECT count(*) " + rows)));
     }
 
-    private void upsert(Work.Upsert work, int number, int tasks) {
-        UpsertRule rule = new UpsertRule(engine, table, work, fetchSource(work));
+    private void upsert(Work.Upsert work, Path source, int number, int tasks) {
+        UpsertRule rule = new UpsertRule(engine, table, work, source);
         rewrite(rule, number);
         rowsReliedOn = rule.rowsReliedOn();
         if (number < tasks - 1) {
@@ -267,6 +287,7 @@ public final class Task {
             files = new ArrayList<>(plan.toList());
         }
         files.sort(FileScan.ARRIVAL);
+        engine.expect(files.size(), files.stream().mapToLong(DataFile::size).sum());
         for (List<DataFile> some : TableFolder.batches(files)) {
             List<LocalFile> batch = folder.fetch(some, engine.scratch());
             action.accept(batch.stream()
@@ -286,10 +307,12 @@ public final class Task {
         return LocalFile.rowsOf(entries);
     }
 
-    private void handIn(int number) {
-        staging.put(
-                Counts.noteOf(number),
-                Json.toBytes(new Counts(removed.size(), matchedRows, deletedRows, insertedRows, rowsReliedOn)));
+    private Counts handIn(int number, boolean isShared) {
+        Counts counts = new Counts(removed.size(), matchedRows, deletedRows, insertedRows, rowsReliedOn);
+        if (isShared) {
+            staging.put(Counts.noteOf(number), Json.toBytes(counts));
+        }
         merge.putResult(number, Actions.of(added, removed), readVersion);
+        return counts;
     }
 }
