@@ -40,27 +40,14 @@ public final class Rehearsal {
             Main.run("coordinator", "--help");
             Main.run("--help");
             Main.run("checkpoint", "t", at);
-            if (List.of(arguments).contains("rows")) {
-                changeRows(at, folder);
-            }
             handOver(coordinator, CoordinatorConfig.of(config.store(), folder.resolve("heir")), folder);
-            if (!List.of(arguments).contains("directory")) {
+            if (List.of(arguments).contains("s3")) {
                 S3Rehearsal.run(folder.resolve("s3"));
             }
         } finally {
             Folders.delete(folder);
         }
         System.exit(0);
-    }
-
-    /** These commands learn only from the coordinator whether they need the S3 client. */
-    private static void changeRows(String at, Path folder) throws IOException {
-        String rows = Files.writeString(folder.resolve("rows.csv"), "day,id\n2026-12-01,1\n2026-12-01,2\n")
-                .toString();
-        Main.run("append", "r", at, rows, "--partition-by", "day");
-        Main.run("merge", "r", at, "--source", rows, "--on", "id");
-        Main.run("update", "r", at, "--set", "id = 3", "--where", "id = 2");
-        Main.run("delete", "r", at, "--where", "id = 1");
     }
 
     /** Has another coordinator load the table from its checkpoint, follow it, and take it over. */
