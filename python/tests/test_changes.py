@@ -125,6 +125,25 @@ class ChangesTest(WithWorker):
         table.overwrite(pa.table({"id": [3], "day": [TUESDAY], "weight": [6]}), "id = 3")
         self.assertEqual(rows_of(table), [(1, MONDAY, 5), (2, MONDAY, 0), (3, TUESDAY, 6)])
 
+    def test_a_linked_file_is_rewritten_like_any_other(self) -> None:
+        table = self.filled()
+        file = self.location(table) / table.files("id = 1")[0].path
+        file.symlink_to(file.rename(self.folder / file.name))
+        self.assertEqual((table.delete("id = 1"), rows_of(table)), (Changed(2, deleted=1), list(self.FIRST[1:])))
+
+    def test_a_statement_is_refused_a_field_that_it_would_ignore_or_lacks(self) -> None:
+        table = self.filled()
+        for words, change in {
+            'takes no "where"': {"operation": "merge", "where": "id = 1"},
+            'lacks "where"': {"operation": "delete"},
+            '"were" is unknown': {"operation": "delete", "were": "id = 1"},
+            "must be merge,": {"operation": "drop"},
+            'needs a "path"': {"operation": "update", "where": "true", "set": [{"path": [], "value": "1"}]},
+            "lacks the staged rows": {"operation": "overwrite", "where": "true", "source": "_staging/source-0.parquet"},
+        }.items():
+            outcome = self.http("POST", f"{table.name}/statements", change)
+            self.assertEqual((outcome["code"], words in outcome["detail"]), ("bad_request", True), outcome)
+
     def test_a_change_of_no_row_takes_a_version_only_for_its_epoch(self) -> None:
         table = self.filled()
         self.assertEqual([table.delete("id = 4"), table.merge(loads(), "id")], [Changed(1), Changed(1)])

@@ -146,9 +146,10 @@ class VersionedBucketTest {
         assertThat(versions()).doesNotContain("store/t/hidden");
     }
 
-    @Test
-    void vacuumDeletesTheVersionsOfANoteThatAMarkerHides() {
-        String note = "t/_staging/write-000000000000001-" + new UUID(0, 1);
+    @ParameterizedTest
+    @ValueSource(strings = {"write-000000000000001-%s", "source-%s.parquet"})
+    void vacuumDeletesTheVersionsOfANoteThatAMarkerHides(String name) {
+        String note = "t/_staging/" + name.formatted(new UUID(0, 1));
         try (TestResources resources = TestResources.create(96 << 20)) {
             Ledger ledger = Ledger.embedded(store, resources.resources());
             Table table = ledger.create("t", TableFixture.DEFINITION);

@@ -10,6 +10,9 @@ import java.util.regex.Pattern;
 public final class NoteNames {
     public static final String FOLDER = "_staging/";
 
+    /** Begins the name of the rows that are staged for a merge. Those are no note, so the log is asked about them. */
+    public static final String SOURCE = FOLDER + "source-";
+
     private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
     private static final String OF_A_WRITER = "write-\\d{15}-" + UUID;
     private static final String OF_A_MERGE =
@@ -20,6 +23,10 @@ public final class NoteNames {
 
     public static boolean isNote(String path) {
         return NOTE.matcher(path).matches();
+    }
+
+    public static boolean isSource(String path) {
+        return path.matches(SOURCE + "[-\\p{XDigit}]+\\.parquet");
     }
 
     /** Decodes only the rare path that could be one. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
+import java.util.Objects;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -15,6 +16,12 @@ public record Assignment(List<String> path, String value) {
     private static final Pattern NAME = Pattern.compile("\"((?:[^\"]++|\"\")++)\"|([^\\s.=\"]++)");
     private static final Pattern WHOLE =
             Pattern.compile("(?s)\\s*(?<path>(?:%1$s)(?:\\.(?:%1$s))*+)\\s*=(?<value>.*)".formatted(NAME));
+
+    public Assignment {
+        if (path == null || path.isEmpty() || path.stream().anyMatch(Objects::isNull) || value == null) {
+            throw LedgerlineException.badRequest("An assignment needs a \"path\" of names, and a \"value\".");
+        }
+    }
 
     /** Reads {@code COLUMN = EXPRESSION}. */
     public static Assignment parse(String text) {

@@ -51,12 +51,12 @@ final class Staging {
     }
 
     static String newSourceName() {
-        return FOLDER + "source-" + UUID.randomUUID() + ".parquet";
+        return NoteNames.SOURCE + UUID.randomUUID() + ".parquet";
     }
 
     /** Any writer can name a source, and a worker reads it with its own rights. */
     static String requireSourceName(String path) {
-        if (!path.matches(FOLDER + "source-[-\\p{XDigit}]+\\.parquet")) {
+        if (!NoteNames.isSource(path)) {
             throw LedgerlineException.badRequest(
                     "A merge's source must be a file that the command has staged in the table's folder.");
         }

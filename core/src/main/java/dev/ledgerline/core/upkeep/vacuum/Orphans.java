@@ -1,5 +1,6 @@
 package dev.ledgerline.core.upkeep.vacuum;
 
+import dev.ledgerline.core.action.NoteNames;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.core.cluster.Request;
@@ -56,6 +57,7 @@ final class Orphans {
                 delete);
         if (!dryRun) {
             deleteHiddenNotes();
+            deleteHiddenSources();
         }
         TableState state = table.current();
         String root = state.definition().root();
@@ -89,6 +91,20 @@ final class Orphans {
                     table, dataFiles, hidden.stream().map(Dated::named).toList());
             hidden = hidden.size() < NAMES_PER_PAGE / 2 ? List.of() : notes.hidden();
         }
+    }
+
+    /** Python deletes the rows that it has staged, but in a versioned bucket that only hides them. */
+    private void deleteHiddenSources() {
+        List<String> before;
+        List<String> hidden = List.of();
+        do {
+            before = hidden;
+            hidden = dataFiles.listHidden(NoteNames.SOURCE);
+            takeUnclaimed(
+                    hidden.stream().filter(NoteNames::isSource).collect(Collectors.toSet()),
+                    ".parquet",
+                    files -> StoredFiles.delete(table, dataFiles, files));
+        } while (hidden.size() >= NAMES_PER_PAGE / 2 && !hidden.equals(before));
     }
 
     private void forEachOld(String folder, long oldMillis, Consumer<Set<String>> take) {
