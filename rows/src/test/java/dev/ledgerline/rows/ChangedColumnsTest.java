@@ -141,6 +141,18 @@ class ChangedColumnsTest {
     }
 
     @Test
+    void aCommandThatBeganBeforeAColumnWasAddedKeepsItsValues() {
+        cluster.append("u", "id\n1\n");
+        Rewrites begun = new Rewrites(cluster.client, "u", RewriteOptions.DEFAULTS);
+        cluster.client.table("u").alter(new TableChange(List.of(Field.of("late", DataType.Primitive.LONG)), null));
+        cluster.append("u", "id,late\n2,7\n");
+
+        begun.update(List.of(Assignment.parse("id = id + 10")), "true");
+
+        assertThat(cluster.select("SELECT id, late FROM u")).containsExactlyInAnyOrder("(11, NULL)", "(12, 7)");
+    }
+
+    @Test
     void aFileThatHasAColumnUnderItsNewNameIsRefusedAndNotReadAsNull() {
         alter(renaming("a", "c"));
         cluster.putParquet("t", "own.parquet", "SELECT 4 AS id, 'c4' AS c");

@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
+import java.util.Objects;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -84,11 +85,10 @@ final class MergeDriver {
     }
 
     /**
-     * @param engine a confined one, which does the work if that is a single task
+     * @param own with a confined engine, which does the work if that is a single task
      * @param where holds for every row that the work may touch
      */
-    <T> T change(Engine engine, String where, Work work, Function<PreparedMerge, T> finish) {
-        Task.Own own = new Task.Own(engine, null);
+    <T> T change(Task.Own own, String where, Work work, Function<PreparedMerge, T> finish) {
         return repeat(() -> {
             TableInfo read = withSameColumns(table.describe());
             return finish.apply(complete(own, read, open(read, where, work, () -> {}), work, staging -> {}));
@@ -97,15 +97,11 @@ final class MergeDriver {
 
     /**
      * @param where is asked at each attempt, since key sets expire
-     * @param rows in the engine's scratch folder
-     * @param workOn makes the work, given the source's name in the store
+     * @param workOn makes the work, given the name in the store of the source that {@code own} has
      */
     <T> T withSource(
-            Engine engine,
-            Supplier<String> where,
-            Path rows,
-            Function<String, Work.WithSource> workOn,
-            Function<PreparedMerge, T> finish) {
+            Task.Own own, Supplier<String> where, Function<String, Work.WithSource> workOn, Function<PreparedMerge, T> finish) {
+        Path rows = Objects.requireNonNull(own.source());
         return repeat(() -> {
             SharedSource source = new SharedSource(store(), tableId, rows);
             Work.WithSource work = workOn.apply(source.name());
@@ -123,7 +119,7 @@ final class MergeDriver {
                 throw e;
             }
             return finish.apply(complete(
-                    new Task.Own(engine, rows), read, opened, work, staging -> source.handTo(staging, read.version())));
+                    own, read, opened, work, staging -> source.handTo(staging, read.version())));
         });
     }
 

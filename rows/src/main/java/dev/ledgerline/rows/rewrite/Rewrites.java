@@ -50,10 +50,9 @@ public final class Rewrites {
         Work.Delete work = new Work.Delete(where, now());
         try (Engine engine = Engine.openSmall()) {
             Task.confine(engine, info);
-            String condition = DeleteRule.of(engine, table.name(), definition, where, work.now())
-                    .selection()
-                    .scanCondition();
-            return driver.change(engine, condition, work, finish);
+            DeleteRule rule = DeleteRule.of(engine, table.name(), definition, where, work.now());
+            return driver.change(
+                    new Task.Own(engine, definition, null, rule), rule.selection().scanCondition(), work, finish);
         }
     }
 
@@ -65,10 +64,9 @@ public final class Rewrites {
         Work.Update work = new Work.Update(set, where, now());
         try (Engine engine = Engine.openSmall()) {
             Task.confine(engine, info);
-            String condition = new UpdateRule(engine, table.name(), definition, work)
-                    .selection()
-                    .scanCondition();
-            return driver.change(engine, condition, work, finish);
+            UpdateRule rule = new UpdateRule(engine, table.name(), definition, work);
+            return driver.change(
+                    new Task.Own(engine, definition, null, rule), rule.selection().scanCondition(), work, finish);
         }
     }
 
@@ -79,16 +77,14 @@ public final class Rewrites {
             String rows = Source.read(engine, definition, List.of(file), text).run(engine::keep);
             Task.confine(engine, info);
             Instant now = now();
-            Selection selection =
-                    DeleteRule.of(engine, table.name(), definition, where, now).selection();
-            String condition = selection.scanCondition();
-            long strays = selection.countOthers("FROM " + rows);
+            DeleteRule rule = DeleteRule.of(engine, table.name(), definition, where, now);
+            String condition = rule.selection().scanCondition();
+            long strays = rule.selection().countOthers("FROM " + rows);
             if (strays > 0) {
                 throw LedgerlineException.badRequest("The condition is false or null for " + strays
                         + " of the new rows, so a repeat of this overwrite would double them. Nothing was written.");
             }
-            return driver.withSource(
-                    engine, () -> condition, stage(engine, rows), name -> new Work.Overwrite(name, where, now), finish);
+            return driver.withSource(new Task.Own(engine, definition, stage(engine, rows), rule), () -> condition, name -> new Work.Overwrite(name, where, now), finish);
         }
     }
 
@@ -127,10 +123,8 @@ public final class Rewrites {
             if (!source.isEmpty()) {
                 conditions.requireFit(engine, definition, rows);
             }
-            return driver.withSource(
-                    engine,
+            return driver.withSource(new Task.Own(engine, definition, stage(engine, rows), null),
                     () -> KeyCondition.send(engine, rows, keys, table, definition),
-                    stage(engine, rows),
                     name -> new Work.Upsert(
                             name,
                             names(keys),

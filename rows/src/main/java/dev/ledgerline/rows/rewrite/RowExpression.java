@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.rewrite;
 
+import java.util.StringJoiner;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.ledgerline.api.LedgerlineException;
@@ -54,6 +55,7 @@ record RowExpression(String sql, JsonNode tree) {
 
     /** Makes {@code now()} and its like mean this instant, whenever a task runs. */
     static void stopClock(Engine engine, Instant now) {
+        StringJoiner macros = new StringJoiner("; ");
         Map.of(
                         "now", "",
                         "get_current_timestamp", "",
@@ -63,8 +65,9 @@ record RowExpression(String sql, JsonNode tree) {
                         "today", "::DATE",
                         "get_current_time", "::TIMETZ",
                         "current_localtime", "::TIMESTAMP::TIME")
-                .forEach((function, cast) -> engine.execute("CREATE OR REPLACE TEMP MACRO %s() AS %s::TIMESTAMPTZ%s"
+                .forEach((function, cast) -> macros.add("CREATE OR REPLACE TEMP MACRO %s() AS %s::TIMESTAMPTZ%s"
                         .formatted(Sql.name(function), Sql.text(now.toString()), cast)));
+        engine.execute(macros.toString());
     }
 
     /** Whether it takes columns by a pattern, as {@code COLUMNS(*)} does. */

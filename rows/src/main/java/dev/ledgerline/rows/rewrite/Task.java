@@ -72,8 +72,9 @@ public final class Task {
      * What the process that runs a task has already.
      *
      * @param source null if it must be fetched
+     * @param rule unless the work is an upsert: the one that was made to check it, for a table of that definition
      */
-    record Own(Engine engine, @Nullable Path source) {}
+    record Own(Engine engine, TableDefinition table, @Nullable Path source, @Nullable RowRule rule) {}
 
     private Task(Engine engine, MergeClient merge, TableInfo read, long readVersion) {
         this.engine = engine;
@@ -135,7 +136,7 @@ public final class Task {
     static void run(TableClient table, TableInfo read, MergeInfo merge, Work work, int number) {
         try (Engine engine = Engine.openSmall()) {
             confine(engine, read);
-            Counts unused = run(new Own(engine, null), table, read, merge, work, number);
+            Counts unused = run(new Own(engine, read.definition(), null, null), table, read, merge, work, number);
         }
     }
 
@@ -152,18 +153,24 @@ public final class Task {
         Task task = new Task(engine, table.merge(merge.id()), read, merge.readVersion());
         if (work instanceof Work.Upsert upsert) {
             task.upsert(upsert, task.sourceOf(upsert, own), number, merge.tasks());
-        } else if (work instanceof Work.Update update) {
-            task.rewrite(new UpdateRule(engine, table.name(), task.table, update), number);
-        } else if (work instanceof Work.Overwrite overwrite) {
-            task.rewrite(DeleteRule.of(engine, table.name(), task.table, overwrite.where(), overwrite.now()), number);
-            if (number == merge.tasks() - 1) {
+        } else {
+            boolean isChecked = own.rule() != null && own.table().equals(task.table);
+            task.rewrite(isChecked ? Objects.requireNonNull(own.rule()) : task.ruleOf(work, table.name()), number);
+            if (work instanceof Work.Overwrite overwrite && number == merge.tasks() - 1) {
                 task.insert(task.sourceOf(overwrite, own));
             }
-        } else {
-            Work.Delete delete = (Work.Delete) work;
-            task.rewrite(DeleteRule.of(engine, table.name(), task.table, delete.where(), delete.now()), number);
         }
         return task.handIn(number, merge.work() != null);
+    }
+
+    private RowRule ruleOf(Work work, String tableName) {
+        if (work instanceof Work.Update update) {
+            return new UpdateRule(engine, tableName, table, update);
+        } else if (work instanceof Work.Overwrite overwrite) {
+            return DeleteRule.of(engine, tableName, table, overwrite.where(), overwrite.now());
+        }
+        Work.Delete delete = (Work.Delete) work;
+        return DeleteRule.of(engine, tableName, table, delete.where(), delete.now());
     }
 
     private Path sourceOf(Work.WithSource work, Own own) {
