@@ -1,8 +1,8 @@
 package dev.ledgerline.rows.rewrite;
 
-import java.util.Objects;
 import dev.ledgerline.api.LedgerlineException;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -1,6 +1,5 @@
 package dev.ledgerline.rows.rewrite;
 
-import java.util.Objects;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
@@ -22,10 +21,10 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.rows.data.TableFolder;
-import dev.ledgerline.rows.duck.Engine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -100,7 +99,10 @@ final class MergeDriver {
      * @param workOn makes the work, given the name in the store of the source that {@code own} has
      */
     <T> T withSource(
-            Task.Own own, Supplier<String> where, Function<String, Work.WithSource> workOn, Function<PreparedMerge, T> finish) {
+            Task.Own own,
+            Supplier<String> where,
+            Function<String, Work.WithSource> workOn,
+            Function<PreparedMerge, T> finish) {
         Path rows = Objects.requireNonNull(own.source());
         return repeat(() -> {
             SharedSource source = new SharedSource(store(), tableId, rows);
@@ -118,8 +120,7 @@ final class MergeDriver {
                 source.discard();
                 throw e;
             }
-            return finish.apply(complete(
-                    own, read, opened, work, staging -> source.handTo(staging, read.version())));
+            return finish.apply(complete(own, read, opened, work, staging -> source.handTo(staging, read.version())));
         });
     }
 

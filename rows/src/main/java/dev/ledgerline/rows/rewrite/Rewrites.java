@@ -52,7 +52,10 @@ public final class Rewrites {
             Task.confine(engine, info);
             DeleteRule rule = DeleteRule.of(engine, table.name(), definition, where, work.now());
             return driver.change(
-                    new Task.Own(engine, definition, null, rule), rule.selection().scanCondition(), work, finish);
+                    new Task.Own(engine, definition, null, rule),
+                    rule.selection().scanCondition(),
+                    work,
+                    finish);
         }
     }
 
@@ -66,7 +69,10 @@ public final class Rewrites {
             Task.confine(engine, info);
             UpdateRule rule = new UpdateRule(engine, table.name(), definition, work);
             return driver.change(
-                    new Task.Own(engine, definition, null, rule), rule.selection().scanCondition(), work, finish);
+                    new Task.Own(engine, definition, null, rule),
+                    rule.selection().scanCondition(),
+                    work,
+                    finish);
         }
     }
 
@@ -84,7 +90,11 @@ public final class Rewrites {
                 throw LedgerlineException.badRequest("The condition is false or null for " + strays
                         + " of the new rows, so a repeat of this overwrite would double them. Nothing was written.");
             }
-            return driver.withSource(new Task.Own(engine, definition, stage(engine, rows), rule), () -> condition, name -> new Work.Overwrite(name, where, now), finish);
+            return driver.withSource(
+                    new Task.Own(engine, definition, stage(engine, rows), rule),
+                    () -> condition,
+                    name -> new Work.Overwrite(name, where, now),
+                    finish);
         }
     }
 
@@ -123,7 +133,8 @@ public final class Rewrites {
             if (!source.isEmpty()) {
                 conditions.requireFit(engine, definition, rows);
             }
-            return driver.withSource(new Task.Own(engine, definition, stage(engine, rows), null),
+            return driver.withSource(
+                    new Task.Own(engine, definition, stage(engine, rows), null),
                     () -> KeyCondition.send(engine, rows, keys, table, definition),
                     name -> new Work.Upsert(
                             name,

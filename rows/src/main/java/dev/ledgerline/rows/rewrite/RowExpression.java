@@ -1,6 +1,5 @@
 package dev.ledgerline.rows.rewrite;
 
-import java.util.StringJoiner;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.ledgerline.api.LedgerlineException;
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /**
  * A user's SQL that is known to be one expression, with the same value in every attempt at a task.

@@ -74,7 +74,11 @@ public final class Task {
      * @param source null if it must be fetched
      * @param rule unless the work is an upsert: the one that was made to check it, for a table of that definition
      */
-    record Own(Engine engine, TableDefinition table, @Nullable Path source, @Nullable RowRule rule) {}
+    record Own(
+            Engine engine,
+            TableDefinition table,
+            @Nullable Path source,
+            @Nullable RowRule rule) {}
 
     private Task(Engine engine, MergeClient merge, TableInfo read, long readVersion) {
         this.engine = engine;

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.upkeep.vacuum;
 
-import dev.ledgerline.core.action.NoteNames;
 import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.SpareRoot;
+import dev.ledgerline.core.action.NoteNames;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.log.snapshot.Storage;
