@@ -170,6 +170,14 @@ class ChangesTest(WithWorker):
             self.assertEqual((changed, losses, table.version()), (Changed(2, updated=1), [], 2))
             self.assertEqual(rows_of(table)[0], (1, MONDAY, 1))
 
+    def test_a_coordinator_without_workers_is_passed_over(self) -> None:
+        refusal = json.dumps({"code": "busy", "detail": "None here.", "lacksWorkers": True}).encode()
+        lonely, table = self.proxy(self.url, "/statements", lambda body: refusal), self.filled()
+        client = ledgerline.connect([lonely, self.url])
+        client._transport._home = 0
+        self.assertEqual(client.table(table.name).delete("id = 1"), Changed(2, deleted=1))
+        self.assertRaises(ledgerline.NoWorkerError, ledgerline.connect(lonely).table(table.name).delete, "id = 2")
+
     def test_a_change_that_loses_its_race_or_its_merge_starts_again(self) -> None:
         table = self.filled()
         mishaps = [
