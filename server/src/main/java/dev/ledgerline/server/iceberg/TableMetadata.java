@@ -194,9 +194,9 @@ final class TableMetadata {
                     .put("write.parquet.compression-codec", "zstd")
                     .put("commit.manifest-merge.enabled", "false");
         } else {
-            // A client would otherwise write its data files before it met any refusal.
+            // A client would otherwise write its data files before it met any refusal. Each fails on this value first.
             properties.put(
-                    forPyIceberg ? "write.py-location-provider.impl" : "write.format.default",
+                    forPyIceberg ? "commit.manifest-merge.enabled" : "write.format.default",
                     "none, since Ledgerline's Iceberg catalog is read-only for a table without iceberg.appends=true");
         }
     }
