@@ -69,7 +69,9 @@ class ScanTest(rig.Cluster):
 
     def packed(self, rows: pa.Table) -> ledgerline.Table:
         table, sink = self.new_table(rows.schema), pa.BufferOutputStream()
-        with pq.ParquetWriter(sink, rows.schema, compression="none", use_dictionary=False, store_schema=False) as out:
+        with pq.ParquetWriter(
+            sink, rows.schema, compression="none", use_dictionary=["port"], store_schema=False
+        ) as out:
             out.write_table(rows, GROUP_ROWS)
             out.add_key_value_metadata(_checksums.BLANK_CLAIM)
         content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
@@ -122,7 +124,7 @@ class ScanTest(rig.Cluster):
         paths = [f"{random.randbytes(8).hex()}-{number}" for number in range(20_000)]
         self.http("POST", f"{table.name}/commits", *({"add": {"path": path, "size": 1}} for path in paths))
         for most_bytes in (100, 300_000):
-            with mock.patch.multiple("ledgerline._log", _FIRST_PART_BYTES=most_bytes, _FILES_PER_SPLIT=3000):
+            with mock.patch.multiple("ledgerline._plan", _FIRST_PART_BYTES=most_bytes, _FILES_PER_SPLIT=3000):
                 self.assertEqual(sorted(file.path for file in table.scan().files), sorted(paths))
 
     def test_the_filters_and_columns_of_polars_and_duckdb_prune(self) -> None:
@@ -184,6 +186,26 @@ class ScanTest(rig.Cluster):
         table.append(pa.table({"id": [3]}))
         self.assertEqual([ids(each) for each in pickle.loads(saved)], [[2], [2]])
 
+    def test_a_warm_scan_takes_one_request_until_the_columns_change(self) -> None:
+        table, replies = self.new_table(IDS), []
+        table.append(pa.table({"id": [1]}))
+        through = ledgerline.connect(self.proxy(self.url, "/tables/", lambda body: replies.append(body) or body))
+        warm = through.table(table.name)
+        warm.scan("id > 0")
+        table.append(pa.table({"id": [2]}))
+        replies.clear()
+
+        self.assertEqual((ids(warm.scan("id > 0")), warm.scan().version, len(replies)), ([1, 2], 2, 2))
+        self.http("PATCH", table.name, {"changeColumns": {"rename": {"id": "n"}}})
+        self.assertEqual(warm.scan("n = 2").to_table().to_pylist(), [{"n": 2}])
+        self.assertEqual(warm.scan("id = 2", 2).to_table().to_pylist(), [{"id": 2}])
+
+    def test_a_look_up_gives_text_that_a_dictionary_codes(self) -> None:
+        rows = sorted_rows(2)
+        rows = rows.append_column("port", pa.array(["Hull", None, "Kiel", "Gdańsk"] * (len(rows) // 4)))
+        found = self.packed(rows).scan("id IN (1, 2, 20003)").to_table()
+        self.assertEqual(found, rows.take([1, 2, 20_003]))
+
     def test_a_tag_or_a_time_names_the_version(self) -> None:
         table = self.new_table(IDS)
         table.append(pa.table({"id": [1]}))
@@ -192,7 +214,7 @@ class ScanTest(rig.Cluster):
         table.append(pa.table({"id": [2]}))
 
         self.assertEqual(ids(table.scan(tag="first")), [1])
-        for time in (then, then.astimezone(timezone(timedelta(hours=2))), then.isoformat()):
+        for time in (then, then.astimezone(timezone(timedelta(hours=2))), then.isoformat(), str(then)[:-6]):
             self.assertEqual(ids(table.scan(timestamp=time)), [1])
         self.assertRaisesRegex(ledgerline.BadRequestError, "time zone", table.scan, timestamp=then.replace(tzinfo=None))
         self.assertRaisesRegex(ledgerline.BadRequestError, "only one", table.scan, version=1, tag="first")

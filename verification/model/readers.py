@@ -98,7 +98,8 @@ class Package(Reader):
 
     def rows(self, read: Read) -> list[list[Any]]:
         where = read.where.sql("condition") if read.where.terms else None
-        return flat(read.names, self.client.table(read.table.name).scan(where, read.version).to_table().to_pylist())
+        scan = self.client.table(read.table.name).scan(where, None if read.tag else read.version, tag=read.tag)
+        return flat(read.names, scan.to_table().to_pylist())
 
 
 @dataclass

@@ -105,6 +105,9 @@ class CheckedFile:
         self.is_whole = self._end_start == 0
         if self.is_whole and self._sums:
             self._sums.require_match([(0, self._end)])
+        if not self.is_whole:
+            start = tail_start(self)
+            self._end, self._end_start = memoryview(bytes(self[start:])), start
         self._footer: pq.FileMetaData | None = None
 
     def __len__(self) -> int:

@@ -20,6 +20,8 @@ from .errors import BadRequestError, CorruptError, SchemaError
 from .records import DataFile
 
 _REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/input-files.md says."
+_SPARSE = 8
+_FEWEST_CODED_ROWS = 4096
 
 
 class Projection:
@@ -34,11 +36,11 @@ class Projection:
         self.of_partitions = [(at, field) for at, field in enumerate(self.schema) if field.name.lower() in partitions]
         self.renamed = [column for column in self.held if column.unstored_names]
         self._held_schema = arrow_schema(self.held)
-        self._is_flat = not any(column.children for column in self.held)
+        self.is_flat = not any(column.children for column in self.held)
 
     def from_stored(self, stored: pa.Table) -> pa.Table:
         """The held columns. Most files need no more than a look at their schema."""
-        if self._is_flat and stored.schema.equals(self._held_schema) and self._keeps_names:
+        if self.is_flat and stored.schema.equals(self._held_schema) and self._keeps_names:
             return stored
         return from_stored(stored, self.held)
 
@@ -90,16 +92,23 @@ class OpenDataFile:
         with self._errors():
             return self._file.source(map(byte_range, chunks))
 
-    def rows(self, source: object, groups: Sequence[int], projection: Projection) -> pa.Table:
-        """Deleted ones included. The projection must have a column."""
+    def rows(
+        self, source: object, groups: Sequence[int], projection: Projection, kept: pa.Array | None = None
+    ) -> pa.Table:
+        """All of them, deleted ones included, or those that are `kept`. The projection must have a column."""
         count = sum(self.group_rows[group] for group in groups)
+        if kept is not None and not self._filters_early(groups, projection, kept):
+            return self.rows(source, groups, projection).filter(kept)
         rows = None
         if projection.held:
             with self._errors():
                 self._require_stored_names(projection)
-                rows = projection.from_stored(self._decode(source, groups, self._leaves(projection), count))
+                leaves = self._leaves(projection)
+                coded = [] if kept is None else [leaf for leaf in leaves if self._is_coded_text(leaf, groups)]
+                stored = self._decode(source, groups, leaves, coded, count)
+                rows = projection.from_stored(stored if kept is None else stored.filter(kept))
         for at, field in projection.of_partitions:
-            values = pa.repeat(self._partition_value(field), count)
+            values = pa.repeat(self._partition_value(field), count if kept is None else kept.true_count)
             rows = pa.table([values], pa.schema([field])) if rows is None else rows.add_column(at, field, values)
         return rows
 
@@ -113,6 +122,17 @@ class OpenDataFile:
     @functools.cached_property
     def _deleted(self) -> pa.Array:
         return deleted_mask(self.entry.deletion_vector, sum(self.group_rows))
+
+    def _filters_early(self, groups: Sequence[int], projection: Projection, kept: pa.Array) -> bool:
+        """Text can be left as codes until a few rows are picked. A stored Arrow schema may ask for other types."""
+        is_sparse = kept.true_count * _SPARSE < len(kept) and len(kept) >= _FEWEST_CODED_ROWS * len(groups)
+        return is_sparse and projection.is_flat and b"ARROW:schema" not in (self.footer.metadata or {})
+
+    def _is_coded_text(self, leaf: int, groups: Sequence[int]) -> bool:
+        if leaf not in self._layout.text_leaves:
+            return False
+        chunks = (self.footer.row_group(group).column(leaf) for group in groups)
+        return all(chunk.has_dictionary_page and "DELTA" not in "".join(chunk.encodings) for chunk in chunks)
 
     def _leaves(self, projection: Projection) -> list[int]:
         return [leaf for name in projection.stored_names for leaf in self._layout.leaves.get(name, ())]
@@ -132,13 +152,16 @@ class OpenDataFile:
             if (shown := column.unstored_names & names) and column.physical_name.lower() not in names:
                 raise SchemaError(f"It has '{min(shown)}', which the table's files hold as '{column.physical_name}'.")
 
-    def _decode(self, source: object, groups: Sequence[int], leaves: list[int], count: int) -> pa.Table:
+    def _decode(
+        self, source: object, groups: Sequence[int], leaves: list[int], coded: list[int], count: int
+    ) -> pa.Table:
         def rows_in(int96_unit: str) -> pa.Table:
             reader = pq.ParquetReader()
             reader.open(
                 source,
                 metadata=self.footer,
                 pre_buffer=False,
+                read_dictionary=coded,
                 coerce_int96_timestamp_unit=int96_unit,
                 page_checksum_verification=not self._file.has_checksums,
             )

@@ -27,7 +27,13 @@ class Layout:
         self.leaves: dict[str, list[int]] = {}
         for leaf, path in enumerate(self._paths):
             self.leaves.setdefault(path[0], []).append(leaf)
-        self.has_int96 = any(self.schema.column(leaf).physical_type == "INT96" for leaf in range(len(self._paths)))
+        columns = [self.schema.column(leaf) for leaf in range(len(self._paths))]
+        self.has_int96 = any(column.physical_type == "INT96" for column in columns)
+        self.text_leaves = {
+            leaf
+            for leaf, column in enumerate(columns)
+            if column.logical_type.type == "STRING" and len(self._paths[leaf]) == 1 and not column.max_repetition_level
+        }
 
     def bounds(
         self, footer: pq.FileMetaData, stored_path: Sequence[str], kind: pa.DataType

@@ -2,16 +2,13 @@
 
 import json
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
-from dataclasses import replace
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Any
 
 import pyarrow as pa
 
 from ._routes import TableRoutes, target
 from ._transport import Request, is_json
-from .errors import BadRequestError
 from .records import Change, Commit, DataFile
 
 _ARROW = {"Accept": "application/vnd.ledgerline.plan+arrow"}
@@ -19,22 +16,6 @@ _KNOWS_CHECKSUMS = {"Ledgerline-Features": "checksums"}
 _KNOWS_VECTORS = {"Ledgerline-Features": "deletion-vectors,checksums"}
 _END_OF_ARROW = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 _VERSIONS_PER_REPLY = 100
-_FIRST_PART_BYTES = 1 << 20
-_FILES_PER_SPLIT = 100_000
-
-
-def described_at(
-    routes: TableRoutes, version: int | None, tag: str | None, timestamp: str | datetime | None
-) -> dict[str, Any]:
-    """The table as it is at the version that is named, or at the newest."""
-    if sum(each is not None for each in (version, tag, timestamp)) > 1:
-        raise BadRequestError("Give only one of 'version', 'tag' and 'timestamp'.")
-    if isinstance(timestamp, datetime):
-        if timestamp.utcoffset() is None:
-            raise BadRequestError("'timestamp' needs a time zone. Give it one, such as tzinfo=datetime.UTC.")
-        timestamp = timestamp.astimezone(UTC).isoformat()
-    route = target("", version=version, tag=tag, timestamp=timestamp)
-    return dict(routes.send(Request("GET", route, is_whole=is_json)).json())
 
 
 def plan(
@@ -45,67 +26,33 @@ def plan(
     *,
     knows_vectors: bool,
 ) -> list[DataFile]:
-    return _planned(routes, _plan_request(knows_vectors, where=where, version=version, statsColumns=stats_columns))
+    return _planned(routes, plan_request(knows_vectors, where=where, version=version, statsColumns=stats_columns))
 
 
-class Plan:
-    """The files of a scan, of any number. It keeps the first part, and fetches the others one split at a time."""
-
-    def __init__(self, routes: TableRoutes, where: str | None, version: int) -> None:
-        self._routes = routes
-        self._selection = {"where": where, "version": version}
-        self._first_part: bytes | None = None
-
-    def start(self) -> bytes:
-        if self._first_part is None:
-            request = replace(
-                _plan_request(True, **self._selection),
-                most_bytes=_FIRST_PART_BYTES,
-                is_whole=lambda body: len(body) == _FIRST_PART_BYTES or _is_whole_plan(body),
-            )
-            self._first_part = self._routes.send(request).body
-        return self._first_part
-
-    def __iter__(self) -> Iterator[DataFile]:
-        body = self.start()
-        if len(body) < _FIRST_PART_BYTES:
-            yield from _files_of(body)
-            return
-        first: list[DataFile] = []
-        with suppress(OSError, pa.ArrowInvalid):  # It ends inside a batch.
-            first.extend(_files_of(body))
-        yield from first
-        seen = {file.path for file in first}
-        splits = Request("POST", "/splits", _json(**self._selection, filesPerSplit=_FILES_PER_SPLIT), is_whole=is_json)
-        for split in self._routes.send(splits).json()["splits"]:
-            body = self._routes.send(_plan_request(True, **self._selection, **split)).body
-            yield from (file for file in _files_of(body) if file.path not in seen)
-
-
-def _plan_request(knows_vectors: bool, **fields: object) -> Request:
+def plan_request(knows_vectors: bool, **fields: object) -> Request:
     headers = _ARROW | (_KNOWS_VECTORS if knows_vectors else _KNOWS_CHECKSUMS)
-    return Request("POST", "/files", _json(**fields), headers, is_whole=_is_whole_plan)
+    return Request("POST", "/files", json_of(**fields), headers, is_whole=is_whole_plan)
 
 
-def _json(**fields: object) -> bytes:
+def json_of(**fields: object) -> bytes:
     return json.dumps({name: value for name, value in fields.items() if value is not None}, default=list).encode()
 
 
 def ended(routes: TableRoutes, version: int) -> list[DataFile]:
     """The entries that a version removed or replaced."""
     route = f"/commits/{version}/ended"
-    return _planned(routes, Request("GET", route, headers=_ARROW | _KNOWS_VECTORS, is_whole=_is_whole_plan))
+    return _planned(routes, Request("GET", route, headers=_ARROW | _KNOWS_VECTORS, is_whole=is_whole_plan))
 
 
-def _is_whole_plan(body: bytes) -> bool:
+def is_whole_plan(body: bytes) -> bool:
     return body.endswith(_END_OF_ARROW)
 
 
 def _planned(routes: TableRoutes, request: Request) -> list[DataFile]:
-    return list(_files_of(routes.send(request).body))
+    return list(files_of(routes.send(request).body))
 
 
-def _files_of(plan: bytes) -> Iterator[DataFile]:
+def files_of(plan: bytes) -> Iterator[DataFile]:
     return (file for batch in pa.ipc.open_stream(plan) for file in _files_in(batch))
 
 

@@ -50,10 +50,11 @@ class Reader:
         self._is_remote = is_remote(self._location) or is_remote(table.get("root") or "")
 
     def read(self, files: Iterable[DataFile], *, wants_all: bool) -> Iterator[pa.Table]:
-        """Unless the caller wants all rows, it reads further ahead only as more are taken."""
+        """Unless the caller wants all rows or looks some up, it reads further ahead only as more are taken."""
         threads = ThreadPoolExecutor(_REMOTE_THREADS if self._is_remote else pa.cpu_count(), "ledgerline-read")
         underway: deque[tuple[Future[pa.Table | None], int]] = deque()
-        held_bytes, allowed_bytes = 0, _MOST_BYTES_AHEAD if wants_all else _FIRST_BYTES_AHEAD
+        is_look_up = self._condition is not None and self._condition.is_look_up
+        held_bytes, allowed_bytes = 0, _MOST_BYTES_AHEAD if wants_all or is_look_up else _FIRST_BYTES_AHEAD
 
         def taken() -> list[pa.Table]:
             nonlocal held_bytes, allowed_bytes
@@ -107,9 +108,7 @@ class Reader:
         else:
             tested = None if tested is None else tested.filter(kept)
             matching, kept = self._with_matches(parts, sources, kept)
-        others = self._joined(matching, self._others)
-        if others is not None and kept is not None:
-            others = others.filter(kept)
+        others = self._joined(matching, self._others, kept)
         sides = [side for side in (tested, others) if side is not None]
         columns = {name: values for side in sides for name, values in zip(side.column_names, side.columns, strict=True)}
         return pa.Table.from_arrays([columns[name] for name in self._names], self._names)
@@ -144,14 +143,20 @@ class Reader:
                 matching.append((part._replace(groups=groups), source))
         return matching, pa.concat_arrays(masks)
 
-    def _joined(self, parts: list[tuple[_Part, object]], projection: Projection) -> pa.Table | None:
+    def _joined(
+        self, parts: list[tuple[_Part, object]], projection: Projection, kept: pa.Array | None = None
+    ) -> pa.Table | None:
+        def rows(part: _Part, source: object, kept: pa.Array | None = None) -> pa.Table:
+            if not part.likely_matches and projection is self._others:
+                source = part.file.fetch(part.groups, projection)
+            return part.file.rows(source, part.groups, projection, kept)
+
         if not projection.columns:
             return None
-        tables = []
-        for (file, groups, _, likely_matches), source in parts:
-            is_fetched = likely_matches or projection is self._tested
-            tables.append(file.rows(source if is_fetched else file.fetch(groups, projection), groups, projection))
-        return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
+        if len(parts) == 1:
+            return rows(*parts[0], kept)
+        joined = pa.concat_tables([rows(*each) for each in parts]).combine_chunks()
+        return joined if kept is None else joined.filter(kept)
 
 
 def _bytes_of(parts: list[_Part]) -> int:

@@ -2,14 +2,14 @@
 
 import functools
 from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING, Any
+from contextlib import suppress
+from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
 from ._condition import Condition
-from ._log import Plan
+from ._plan import Plan
 from ._reader import Reader
-from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of, find
 from .errors import BadRequestError, TooLargeError
 from .records import DataFile
@@ -18,42 +18,23 @@ if TYPE_CHECKING:
     import polars as pl
     import pyarrow.dataset as ds
 
-_FEW_FILES = 1000
-"""A larger table that is scanned without a condition is planned only when it is read: a filter may yet follow."""
-
 
 class Scan:
     """Comes from `Table.scan`. Every way to read it gives the same rows, in no promised order. It can be pickled."""
 
-    def __init__(
-        self,
-        routes: TableRoutes,
-        where: str | None,
-        table: dict[str, Any],
-        columns: Sequence[str] | None,
-        plan: Plan | None = None,
-    ) -> None:
-        known = columns_of(table)
+    def __init__(self, plan: Plan, columns: Sequence[str] | None) -> None:
+        known = columns_of(plan.table)
         shown = known if columns is None else [find(known, name) for name in columns]
         if not shown or len({column.name for column in shown}) < len(shown):
             raise BadRequestError("'columns' must name at least one column, and none twice.")
-        if where is not None and not isinstance(where, str):
-            raise BadRequestError(
-                f"'where' must be SQL, such as \"id = 7\", and not {type(where).__name__}. Give an expression to"
-                " to_dataset().to_table(filter=) or to_polars().filter(), which prune as well."
-            )
-        self.version: int = table["version"]
+        self.version: int = plan.table["version"]
         self.schema: pa.Schema = arrow_schema(shown)
-        self._routes, self._table = routes, table
-        self._where = where if where and where.strip() else None
-        self._plan = plan or Plan(routes, self._where, self.version)
-        # The coordinator judges the condition first, so that only a valid one is parsed here.
-        if self._where or table["liveFiles"] <= _FEW_FILES:
-            self._plan.start()
-        self._reader = Reader(table, known, shown, Condition(self._where, known) if self._where else None)
+        self._plan = plan
+        # The coordinator has judged the condition, so only a valid one is parsed here.
+        self._reader = Reader(plan.table, known, shown, Condition(plan.where, known) if plan.where else None)
 
     def __reduce__(self) -> tuple[object, ...]:
-        return Scan, (self._routes, self._where, self._table, self.schema.names, self._plan)
+        return Scan, (self._plan, self.schema.names)
 
     @functools.cached_property
     def files(self) -> list[DataFile]:
@@ -86,12 +67,11 @@ class Scan:
         """With at least these columns, and perhaps only the rows that also meet `where`."""
         names = list(dict.fromkeys(columns)) or [self._cheapest_column()]
         if where:
-            try:
-                return Scan(self._routes, f"({self._where}) AND {where}" if self._where else where, self._table, names)
-            except (BadRequestError, TooLargeError):
-                pass  # It is past a limit on conditions. The caller tests each row anyway.
-        return Scan(self._routes, self._where, self._table, names, self._plan)
+            # It may be past a limit on conditions. The caller tests each row anyway.
+            with suppress(BadRequestError, TooLargeError):
+                return Scan(self._plan.narrowed(where), names)
+        return Scan(self._plan, names)
 
     def _cheapest_column(self) -> str:
-        partitions = [name for name in self._table["partitionBy"] if name in self.schema.names]
+        partitions = [name for name in self._plan.table["partitionBy"] if name in self.schema.names]
         return str([*partitions, *self.schema.names][0])

@@ -8,6 +8,7 @@ import pyarrow as pa
 from . import _append, _arguments, _log, _overwrite, _statement
 from ._changed_rows import ChangedRows
 from ._input import as_arrow
+from ._plan import Plan
 from ._rewrite import rewrite
 from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of
@@ -131,7 +132,7 @@ class Table:
         timestamp: str | datetime | None = None,
     ) -> Scan:
         """A read of the rows that match a SQL condition, at the newest version unless one is given in some way."""
-        return Scan(self._routes, where, _log.described_at(self._routes, version, tag, timestamp), columns)
+        return Scan(Plan.of(self._routes, where, version, tag, timestamp), columns)
 
     def files(
         self,

@@ -122,7 +122,7 @@ def pyiceberg(name: str) -> Reads:
 
 def main(contestant: str, table: str, seconds: str, *shipments: str) -> None:
     for task, read in globals()[contestant](table).items():
-        deadline = time.monotonic() + float(seconds)
+        deadline = time.monotonic() + float(seconds) * (3 if task == "shipment" else 1)
         for count, shipment in enumerate(map(int, shipments)):
             if count > 1 and time.monotonic() > deadline:
                 break

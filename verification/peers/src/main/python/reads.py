@@ -159,7 +159,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--small-files", type=int, default=2000)
     parser.add_argument("--packed-rows", type=int, default=6_000_000)
     parser.add_argument("--reads", type=int, default=200, help="the most for each task")
-    parser.add_argument("--seconds", type=float, default=5, help="after which a task is not repeated")
+    parser.add_argument("--seconds", type=float, default=5, help="for repeats of a task, and thrice that for look-ups")
     parser.add_argument("--tables", nargs="+", default=["small", "packed"])
     parser.add_argument("--only", nargs="+", help="some of the readers")
     return parser.parse_args()

@@ -54,6 +54,7 @@ final class PlanReply {
 
     Listing.Source scan(Table table, View view, @Nullable String where, TableDefinition columns, KeyRange range) {
         exchange.setHeader("Ledgerline-Version", view.version());
+        exchange.setHeader("Ledgerline-Schema-Id", view.definition().schemaId());
         StatsColumns chosen =
                 statsColumns == null ? StatsColumns.of(stats) : StatsColumns.named(statsColumns, view.definition());
         // An earlier client finds an Arrow plan's columns by their places.
