@@ -18,9 +18,6 @@ final class Challenge {
     private static final Duration QUICK = SequencerState.REPORTED_AFTER.dividedBy(TIMES_FASTER);
     private static final Duration LOOKS_APART = Duration.ofMillis(10);
 
-    /** After an outage that this process met too, the peer has this long to get over it. */
-    private static final Duration TIME_TO_RECOVER = Duration.ofSeconds(2);
-
     private final TableLog table;
     private final Platform platform;
     private final Peers peers;
@@ -105,8 +102,6 @@ final class Challenge {
             return false;
         }
         Duration own = probe.measure(table, health == Health.STORELESS);
-        return own != null
-                && !probe.hasRegainedStoreWithin(TIME_TO_RECOVER)
-                && own.multipliedBy(TIMES_FASTER).compareTo(waited) <= 0;
+        return own != null && own.multipliedBy(TIMES_FASTER).compareTo(waited) <= 0;
     }
 }

@@ -25,10 +25,10 @@ public final class StoreProbe {
 
     private static final int MOST_RUNNING = 4;
 
-    /** An outage is a wait for a success that is at least this long, and several times as long as the round that ends it. */
     private static final Duration SHORTEST_OUTAGE = Duration.ofSeconds(1);
 
-    private static final int ROUNDS_IN_OUTAGE = 3;
+    /** A peer that met the same outage has this long to get over it. */
+    private static final Duration OUTAGE_COUNTS_FOR = Duration.ofSeconds(2);
 
     private final Platform platform;
     private final long process;
@@ -36,12 +36,15 @@ public final class StoreProbe {
     private long startedNanos;
     private long askingSinceNanos;
     private @Nullable Round last;
-    private @Nullable Long regainedNanos;
+    private @Nullable Outage outage;
     private volatile @Nullable Long succeededNanos;
 
     /** @param took null if the store failed */
     private record Round(
             String table, long endedNanos, @Nullable Duration took) {}
+
+    /** A long wait for any round to succeed. */
+    private record Outage(long endedNanos, Duration took) {}
 
     public StoreProbe(Platform platform, long process) {
         this.platform = platform;
@@ -52,24 +55,29 @@ public final class StoreProbe {
      * Begins a round if one is due, and does not wait for it.
      *
      * @param isAnyTableEnough whether a success beside another table's log will do. A failure always does
-     * @return the time of a round that has just succeeded, or null
+     * @return the time of a round that has just succeeded, or of an outage just before it; null if none has
      */
     public @Nullable Duration measure(TableLog table, boolean isAnyTableEnough) {
         if (claimRound(table, isAnyTableEnough)) {
             platform.startAtOnce(() -> run(table));
         }
         Round round = fresh(table, isAnyTableEnough);
-        return round == null ? null : round.took();
+        Duration took = round == null ? null : round.took();
+        return took == null ? null : withOutage(took);
+    }
+
+    private synchronized Duration withOutage(Duration took) {
+        Outage latest = outage;
+        return latest != null
+                        && isWithin(OUTAGE_COUNTS_FOR, latest.endedNanos())
+                        && latest.took().compareTo(took) > 0
+                ? latest.took()
+                : took;
     }
 
     public boolean hasSucceededWithin(Duration period) {
         Long succeeded = succeededNanos;
         return succeeded != null && isWithin(period, succeeded);
-    }
-
-    /** Whether the store has so lately come back from an outage. */
-    synchronized boolean hasRegainedStoreWithin(Duration period) {
-        return regainedNanos != null && isWithin(period, regainedNanos);
     }
 
     /** Whether a round is running that may yet take less than {@code period}. */
@@ -119,9 +127,9 @@ public final class StoreProbe {
         last = new Round(table.name(), platform.nanoTime(), took);
         if (took != null) {
             long nowNanos = platform.nanoTime();
-            if (!isWithin(SHORTEST_OUTAGE, askingSinceNanos)
-                    && !isWithin(took.multipliedBy(ROUNDS_IN_OUTAGE), askingSinceNanos)) {
-                regainedNanos = nowNanos;
+            Duration asked = Duration.ofNanos(nowNanos - askingSinceNanos);
+            if (asked.compareTo(SHORTEST_OUTAGE) >= 0 && asked.compareTo(withOutage(Duration.ZERO)) > 0) {
+                outage = new Outage(nowNanos, asked);
             }
             askingSinceNanos = nowNanos;
             succeededNanos = nowNanos;

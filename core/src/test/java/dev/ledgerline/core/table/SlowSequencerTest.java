@@ -97,6 +97,18 @@ class SlowSequencerTest {
     }
 
     @Test
+    void alsoIfTheOutageHeldItsWriteBackAndFailedNone() {
+        follower.reports.put("slow", Health.STUCK);
+        slowDownWrites(follower, Duration.ofMillis(2200));
+        watch(1);
+
+        slowDownWrites(follower, Duration.ZERO);
+        watch(6);
+
+        assertThat(sequencer()).isEqualTo("slow");
+    }
+
+    @Test
     void aFollowerThatIsAskedToSlowDownLeavesAStuckSequencerAlone() {
         follower.store.throttle();
         follower.reports.put("slow", Health.STUCK);
