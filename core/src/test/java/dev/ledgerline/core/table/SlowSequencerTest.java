@@ -99,10 +99,8 @@ class SlowSequencerTest {
     @Test
     void alsoIfTheOutageHeldItsWriteBackAndFailedNone() {
         follower.reports.put("slow", Health.STUCK);
-        slowDownWrites(follower, Duration.ofMillis(2200));
-        watch(1);
+        follower.pauseAt(StoreStep::isWrite, () -> cluster.clock.advance(Duration.ofMillis(2200)));
 
-        slowDownWrites(follower, Duration.ZERO);
         watch(6);
 
         assertThat(sequencer()).isEqualTo("slow");
