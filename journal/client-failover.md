@@ -37,6 +37,21 @@ are the coordinators' own takeover.
 
 No request failed in any run, and each table ended at exactly as many versions as commits were sent.
 
+## No probes between requests
+
+A client asked its home for `/health` every 1.25 s, and every 0.3 s while it waited. That was two probes for each commit when calm, and five to eleven in a backlog. It still left a frozen coordinator only after a second.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the probes, and let a header slow them | No. They are the only requests that grow with clients and not with work |
+| An interim reply to each request, as a sign of life | No. Proxies treat those unevenly, and 0.4.0 sends none |
+| **Probe once a request has taken half as long again as usual, and hedge if that is unanswered for 0.1 s** | Built |
+
+Its price is that a quiet writer meets a frozen home with its next commit, however much later that is, and loses about 0.3 s. So a quiet client now keeps its home away from a sequencer, where there are three or more.
+The others then notice a frozen sequencer for it. A frozen follower still costs each of its writers that one slow commit. One probe remains without a request: that of the next home, every two minutes or so.
+A coordinator that sheds says so in `Ledgerline-Overloaded`. It refuses within about a second anyway, so the client sends no hedge, probes only after a second, and pays for repeats from its budget.
+None of this was timed alone. Python's client neither probes for life nor hedges.
+
 ## Which HTTP library
 
 HttpCore's blocking connection was chosen before measuring, because the client must know whether a request can have
@@ -73,9 +88,6 @@ makes a set of them only after a break. That is bounded at 100,000 for a plain p
 - **A busy sequencer is spared** while another can serve. It must sequence more than twice its share of all commits, and at least
   500 a second divided by the number of other coordinators. So one of two is never spared, nor are sequencers that are spread evenly.
 
-For a minute after its last request, a client asks the coordinators that it uses for `/health` whenever they have been silent for 1.5 s.
-A writer that commits every few seconds thus leaves a frozen one within 2.6 s, and its next commit finds a connection open.
-
 ### Leaving one
 
 A request has no time limit, since a full checkpoint or a large commit may rightly take minutes.
@@ -85,7 +97,7 @@ The client watches the coordinator instead:
 | --- | --- | --- |
 | is dead | a refused or broken connection | goes to another at once |
 | answers `busy` | the answer | goes to another at once. When all have refused, it waits for `Retry-After` and a random pause of up to 0.8 s |
-| is frozen or cut off | 0.3 s of silence, and then 1 s with no answer to `/health` (10 s if there is no other) | is aborted, and goes to another |
+| is frozen or cut off | a late request, and then 1 s with no answer to `/health` (10 s if there is no other) | is aborted, and goes to another. A small one is hedged after 0.1 s of that |
 | has lost its store | `/health` says so | is aborted, if there is another |
 | is slow | no answer within three times the usual wait, and at least 50 ms for a read or 1 s for a commit of up to 256 KiB in memory | is sent to another as well, and the first answer counts |
 

@@ -42,6 +42,29 @@ The code did not get shorter. `LoneTakeover` keeps every rule of the class befor
 Two mistakes on the way. Letting a write's ping clear a mute sequencer made a member whose network was just mended depose a working one, which `FailoverTest` caught.
 And since the machine keeps only the newest term, calls to a storeless sequencer whose term had ended would have waited for good. That was found by reading.
 
+## After an outage
+
+When a store came back from a hang that all had met, a follower's next write was quick while the sequencer still worked its backlog off. 27 of a hundred tables changed hands for that reason.
+Now the follower's time is that of its own last outage, for 2 s after that has ended.
+The first form compared the outage with the round that ended it. But that round is often one that hung itself, so the outage went unnoticed. The second form has not been run on a real store.
+
+## A kill raced with its heir
+
+In one run a kill cost a follower's commits 3.4 s, though the heir led after 0.9. Thread dumps of a second run showed why. A call that is cut by the kill ends with a closed connection, and only a refused one counted, and none that refused a ping.
+So the follower did not miss the sequencer yet, went on to a `LoneTakeover`, and raced with the heir for the fence. A connection that is refused, closed or reset now counts at once, until the next reply.
+The same dumps had 14 threads of the heir building the decoder for its first forwarded commit. A follower now decodes its own first one. Neither change was timed alone.
+
+## Where a freeze's time goes
+
+One run of the main job on quiet cores, at 60M files and before tenures, with the sequencer frozen for good:
+
+| Until it was missed | The takeover | Slowest plan | Slowest commit | Waits as usual after |
+| --- | --- | --- | --- | --- |
+| 0.4 s | 0.55 s | 1.2 s | 1.6 s | 2 s |
+
+So the aim of no plan over a second was missed. In another run, during the merge, it was missed only after 0.85 s, and a plan took 1.36 s. No collection there took over 90 ms, so what had earned that patience is not known.
+The load generator stalled in both runs, just before the fault.
+
 ## How it meets [tenures](tenures.md)
 
 It agrees that the verdict is about a process. `SILENT` and `STORELESS` name no table, and one probe serves all of a storeless peer's tables, so either could write a tenure's end record. `STUCK` is the case that revokes one term.
@@ -54,3 +77,4 @@ It differs in two ways, which tenures must mend:
 
 `SlowSequencerTest` runs on a manual clock. With the follower's verdict and the sequencer's excuse taken out, the cases that should fail did.
 The simulation's peers end their calls by the same verdict.
+One fault check (MinIO, partitions, seed 91002, 150 s) ran on a host that took a quarter of the processor time, and was stopped before its end. It had waits of 27 s with no fault, so it says nothing about the 3 s.

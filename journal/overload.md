@@ -85,6 +85,41 @@ Commits miss the aim where the processor is their limit. Two are refused for eac
 and the collector's from 0.13 to 0.43. Reading refused bodies in larger pieces might save a part of the first. It was not tried, since every stalled connection would hold the larger buffer.
 Why the plain plans at 256 MiB left a fifth of their cores idle is not known.
 
+## Commits in a cluster
+
+A commit gives its place up while it waits for the log. So the lane admitted all that came, and the queue formed behind it: at the sequencer, parsed, in order, and out of reach of all the above.
+With 1,200 commits due a second, 3,310 landed after their clients had left, and none was in time for 16 s.
+
+| Option | Verdict |
+| --- | --- |
+| Shed in the sequencer's `peers` lane | No. By then a commit has been parsed, looked up and sent, and only its receiver sees its client leave |
+| A fixed number under way | No. 3,000 a second on a distant store need 400, which a sequencer that makes 130 a second takes 3 s over |
+| None begins while the oldest is late | No. It floods and stops in turn, and one stuck write stops all |
+| **As many under way as have finished in the last 0.3 s and two slots, plus 16** | Built, as `WriteWindow`. It needs no figure for the capacity, and no word from the sequencer |
+
+Only the last was built. The bound holds once a write is late, so that a burst on an idle table still shares its slots. It also bounds what each follower can queue at the sequencer.
+
+Its first form (`a761e876`) went by the mean time of a slot. On a starved core that was 500 to 1,200 ms, mostly waiting for the core, so the window grew with the overload and half of the commits were too late. It goes by the quickest now.
+It also let the whole queue in whenever an overload had ended for a moment, so the bound stays for 10 s after one.
+
+`Ledgerline-Timeout-Ms` goes with a commit to its sequencer, and a write whose client has left is not repeated after a takeover. A request's client and kind are not passed on: turns are taken where it arrives, and a batch holds many.
+
+Every figure is one run on a directory, with 12 columns, on a host that took 15 to 30% of the processor time. Every answer was right.
+
+| Code | Coordinators × cores | Due; capacity | In time, a second | Landed too late | All in time again after |
+| --- | --- | --- | --- | --- | --- |
+| before | 2 × 2 | 1,200; not measured | 38 | 3,310 | 7 s |
+| the window's first form, and the [client's changes](client-failover.md#no-probes-between-requests) | 2 × 2 | the same | 386 | 377 | at once |
+| the same, with batches | 2 × 2 | the same | 166; the load generator was up to 6 s late | 1,461 | at once |
+| as now | 3 × 1 | 540; 437 | 153 | 164 | at once |
+| as now, better warmed | 2 × 1 | 770; 290 | 242, and 304 after the first 5 s | 140 | 1 s |
+
+**The aim of 90% is missed**: 83% in the last run, and 35% in the one before, where compilers took a third of the processor and the capacity was measured a minute later. Refusing and reading bodies took 3 to 4% there.
+The loss is in the first five seconds, in which the queue fills, clients open connections, and code that has never refused is compiled again. The window and the client's changes were not timed apart.
+The bench had hidden part of this: a writer waited for its last commit, which lowered the load. It no longer does in an overload.
+
+Plans were not changed. With statistics on one core, 638 were due a second against a capacity of 89, and 51 were in time.
+
 ## The details as built
 
 Each kind of work has a lane: a fixed number of places and a bounded queue, both sized from `--memory`. A request
@@ -121,5 +156,4 @@ A coordinator takes about 4,000 connections at 256 MiB and 25,000 at 1 GiB, half
 `ulimit -n`. At the limit it closes idle ones. It holds 1,500 requests at once at 256 MiB and 8,900 at 1 GiB, at most three quarters of them
 on one route, and answers `busy` beyond that. On S3 these figures are a tenth to a quarter lower. Those that wait for changes count too, until their clients disconnect. `/health`, `/metrics` and pings pass through no lane.
 
-Clients ask for `/health` between their requests: 3,000 quiet writers send about 1,700 such requests a second in all.
 Idle workers cost a sequencer little, since another coordinator asks it for tasks at most ten times a second while it has none.

@@ -26,6 +26,25 @@ With a hundred tables, each written once a second, commits backed up for 7 s wit
 | after | 1 GiB | the same | the same within 8 s |
 
 The two equal runs differ as much as any others, so the machine's other load may explain the gain. Connections still run out while the whole store hangs. Requests then get `busy`.
-No fix was tried for that. `IoSchedulingTest.aHundredTablesFindConnectionsSoonAfterTheirStoreHasHung` is expected to fail: once the store is back, new calls still wait behind those from the hang.
 
 **Cost** In those conditions a read may wait up to 30 ms, or one round trip, longer.
+
+## After the hang
+
+Once the store was back, new calls waited behind those from the hang. `IoSchedulingTest.aHundredTablesFindConnectionsSoonAfterTheirStoreHasHung` allows a second, in simulated time, and now passes.
+
+| Rule for a log's call that has waited a second | Longest wait of a new call |
+| --- | --- |
+| It goes last while no call at all is answered | 1,325 ms. One early answer ended the rule, with a second's calls still ahead |
+| It goes last if it came during the outage | 1,820 ms. Tables that had recovered spent the top of the range on their old calls, and those still taken for silent got nothing |
+| **The same, and it stays out of the top quarter** | 920 ms, and 5 at the median |
+
+Real runs had three coordinators on two cores each, a hundred tables, and MinIO frozen for 10 s. The host took a quarter of the processor time. Each row is one run.
+
+| Code | A commit for each table every | Longest wait before the fault | First commit after it: median; last table | Takeovers from a sequencer that was taken for failed |
+| --- | --- | --- | --- | --- |
+| before | second | 38 s | 7.0; 19.4 s | 64 |
+| with this queue and the [write window](../overload.md#commits-in-a-cluster) | second | 6.1 s | 4.1; 15.6 s | 48 |
+| also with tenures, and a first form of the [rule on outages](../failure-detector.md#after-an-outage) | two seconds | 2.4 s | 2.8; 6.0 s | 24 |
+
+The first two were overloaded without any fault, so they say little. What remains is not traced. A guess: a slot that fell into doubt in the hang keeps its table stuck until the next write settles it.
