@@ -22,7 +22,7 @@ That needs no argument of its own: it is a second landing of the sequencer's wri
 | Milestones? | At a takeover, at its end, and once the log has been quiet for 250 ms | None: a command that can ask nobody would end the term to read the last slot |
 | Pruning? | With that milestone, and else from 32 objects on. Without background work, from 500 | Twice a second: two LISTs, or $26 a month for each busy table |
 
-A store of 0.4.0 goes on with milestones. [Tenures](tenures.md) says how a store records which it uses.
+A store of 0.4.0 goes on with milestones until it is switched. [Tenures](tenures.md) says how a store records which it uses.
 
 ## What the model found
 

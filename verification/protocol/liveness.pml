@@ -1,6 +1,6 @@
 /*
  * How a term ends, and how anyone tells that it has not. Nothing else in the model touches `ended`.
- * For tenures, let several terms share one record here.
+ * tenures.pml shows that a series of records, which several tables share, behaves like this.
  */
 #define IS_UNENDED(term) (!ended[term])
 

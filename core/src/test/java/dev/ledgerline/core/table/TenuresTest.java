@@ -119,7 +119,7 @@ class TenuresTest {
         List<Long> served = new ArrayList<>();
         sequencer.pauseAt(Kind.CREATED.of("/log/"), () -> {
             cluster.endLastTerm();
-            served.add(sequencer.version());
+            served.add(sequencer.table().log().head().current().version());
         });
 
         sequencer.append(1);
