@@ -2,13 +2,17 @@
  * Two tables whose first terms share a tenure, as docs/protocols.md has it. `check` sets the switches.
  * Any process may stand still for ever at any step. A request takes effect in one step, at any time. Copies are in terms.pml.
  *
- * Slot 0 of each table is the first term's fence. That term writes a commit as slot 1, and on table 0 may resign as slot 2.
+ * Slot 0 of each table is the first term's fence. That term writes a commit as slot 1, and on table 0 may resign as slot 2,
+ * or write an heir's fence.
  */
 #ifndef ENDS_ALL
 #define ENDS_ALL 0  /* the heir of table 1 ends the tenure, and not only its term */
 #endif
 #ifndef RESIGN
 #define RESIGN 0
+#endif
+#ifndef HANDOVER
+#define HANDOVER 0
 #endif
 #ifndef READERS
 #define READERS 0   /* of table 0: one probes the store, and one takes the sequencer's word. Table 1 is then idle */
@@ -29,6 +33,7 @@
 #define LOOK_BEFORE_SERVING 10
 #define END_BEFORE_SERVING 11
 #define END_UNLESS_RESIGNED 12
+#define DRAIN 13
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -180,6 +185,15 @@ proctype heir(byte who; byte table; bit all) {
     }
 }
 
+/* The sequencer of table 0 stores no record, and its heir then takes commits. */
+proctype abdication() {
+    byte last;
+    d_step { confirmed[0] || !DOES(DRAIN) -> last = confirmed[0] }
+    d_step { !fence[0] -> fence[0] = last + 1; checkFence(0) }
+    !hasSuccessor;
+    heirHasAcknowledged = 1
+}
+
 proctype dropper() {
     byte n, wanted, last;
     follow(STRANGER, 0, 0);
@@ -231,6 +245,10 @@ init {
         fi;
         if
         :: READERS -> run prober(); run reader()
+        :: else
+        fi;
+        if
+        :: HANDOVER -> run abdication()
         :: else
         fi;
         if

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.proof.Witnesses;
 import dev.ledgerline.core.runtime.Platform;
@@ -38,6 +39,9 @@ final class Failover {
         long call(String address, Heirs.Motion motion);
 
         void tell(String address, Heirs.Motion motion);
+
+        /** Asks the sequencer as of {@code known} to write the next fence. Tells nothing of the outcome. */
+        void askForFence(TableState known, Entry.Fence next);
 
         /** Has it run {@link #onComplaint}. */
         void complain(Entry.Fence sequencer);
@@ -202,7 +206,7 @@ final class Failover {
         if (peers.self().isEmpty() || known.identity() == null || head.leads(known) || !isTimeToLook(known)) {
             return;
         }
-        if (sequencer == null || sequencer.address().equals(peers.self())) {
+        if (sequencer == null || sequencer.address().equals(peers.self()) || isLeftBehind(sequencer)) {
             takeOver(known, LoneTakeover.UNATTENDED);
             return;
         }
@@ -225,6 +229,13 @@ final class Failover {
         if (state.hasHeard(sequencer) || isOfEarlierCluster(sequencer) || isGraceOver) {
             deposeIfQuiet(sequencer, askedNanos);
         }
+    }
+
+    /** A process that has outlived its tenure begins new terms only in the tables that are awake there. */
+    private boolean isLeftBehind(Entry.Fence sequencer) {
+        return head.liveness().sinceEndOfTenure(sequencer.asTerm()).compareTo(Fences.WRITTEN_WITHIN.multipliedBy(2))
+                        >= 0
+                && peers.suspicion(sequencer.address()) < 1;
     }
 
     private void deposeIfImpostor(Entry.Fence sequencer) {

@@ -207,7 +207,11 @@ final class Heirs {
         TableState known =
                 head.peek().termOrdinal() < last.ordinal() || head.peek().slot() < 0 ? head.look() : head.peek();
         if (known.isSequencedBy(last.term())) {
-            table.takeover().inherit(known, peers.self());
+            if (motion.isWilling() && known.hasTenure()) {
+                table.takeover().accept(known, peers.self(), next -> line.askForFence(known, next));
+            } else {
+                table.takeover().inherit(known, peers.self());
+            }
             log.note(known, motion.isWilling() ? "it handed the table over" : "two members miss it");
         }
         table.takeover().awaitInheritance();

@@ -82,6 +82,10 @@ public final class Leader {
         });
     }
 
+    void abdicate(Entry.Fence next) {
+        table.takeover().abdicate(table.sequencer(), next);
+    }
+
     void cancelRenames() {
         table.sequencer().submit(draft -> List.of(new Entry.RenamesCancelled()));
     }

@@ -104,6 +104,15 @@ public sealed interface Request {
         }
     }
 
+    /** From an heir, which the sequencer has asked to take over. Only in format 5. */
+    record Abdicate(Entry.Fence next) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            leader.abdicate(next);
+            return Answer.of(NOTHING);
+        }
+    }
+
     record CancelRenames() implements Request {
         @Override
         public Answer answer(Leader leader) {

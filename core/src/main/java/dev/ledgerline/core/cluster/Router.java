@@ -332,6 +332,11 @@ public final class Router {
         }
 
         @Override
+        public void askForFence(TableState known, Entry.Fence next) {
+            tryAsk(known, new Request.Abdicate(next));
+        }
+
+        @Override
         public void tell(String address, Heirs.Motion motion) {
             peers.tell(address, table.name(), seal(motion));
         }

@@ -12,6 +12,8 @@ import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +86,8 @@ public final class Liveness {
         return false;
     }
 
-    private boolean lastsIf(Entry.Fence term, Supplier<Boolean> question) {
-        if (!isGone(term) && question.get()) {
+    private boolean lastsIf(Entry.Fence term, BooleanSupplier question) {
+        if (!isGone(term) && question.getAsBoolean()) {
             return true;
         }
         noteGone(term);
@@ -105,7 +107,7 @@ public final class Liveness {
     }
 
     /** For how long this process has known that the term's whole tenure has ended. Reads nothing. */
-    Duration sinceEndOfTenure(Term term) {
+    public Duration sinceEndOfTenure(Term term) {
         return term.tenure() == null ? Duration.ZERO : tenureOf(term).sinceEnd();
     }
 
@@ -134,13 +136,13 @@ public final class Liveness {
         return term.tenure() != null && tenures.isOwn(term.tenure());
     }
 
-    /** A new term of format 4. It draws another number if the store leaves the marker of the first in doubt. */
-    public Term newMarkedTerm(Supplier<Long> random) {
+    /** The number of a new term of format 4. It draws another number if the store leaves the marker of the first in doubt. */
+    public long newMarker(LongSupplier random) {
         for (int attempt = 1; ; attempt++) {
-            long term = random.get();
+            long term = random.getAsLong();
             try {
                 log.markers().create(term);
-                return new Term(term, null);
+                return term;
             } catch (StoreException e) {
                 if (attempt == MARKER_ATTEMPTS) {
                     throw e;

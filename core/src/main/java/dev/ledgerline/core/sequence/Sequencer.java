@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ public final class Sequencer {
     /** Enough to fill the next few slots. */
     private static final int MOST_PREPARED = 512;
 
+    private static final Duration DRAIN_POLL = Duration.ofMillis(2);
+
     private static final Duration ROOM_POLL = Duration.ofMillis(10);
 
     private final Log log;
@@ -61,6 +64,7 @@ public final class Sequencer {
     private final Pipeline pipeline;
     private boolean drafting = true;
     private boolean ended;
+    private boolean isDraining;
     private Forgetting forgetting = Forgetting.NONE;
 
     /** @param start the state that the takeover ended with */
@@ -177,6 +181,49 @@ public final class Sequencer {
         return forgetting;
     }
 
+    /**
+     * Lets the slots in flight be confirmed while proposals wait, runs {@code lastStep} on the final state, and ends the term.
+     * Reads get its word until then. If those slots take too long, the term goes on instead.
+     */
+    void finishWith(Consumer<TableState> lastStep) {
+        synchronized (this) {
+            if (isDraining) {
+                return;
+            }
+            isDraining = true;
+        }
+        try {
+            long deadlineNanos = platform.nanoTime() + WORD_LASTS.toNanos();
+            while (!isDrained()) {
+                if (platform.nanoTime() - deadlineNanos > 0) {
+                    return;
+                }
+                platform.sleep(DRAIN_POLL);
+            }
+            TableState last = head.peek();
+            try {
+                if (!hasEnded() && hasSentNothingAfter(last)) {
+                    lastStep.accept(last);
+                }
+            } finally {
+                end();
+            }
+        } finally {
+            synchronized (this) {
+                isDraining = false;
+            }
+            goOn();
+        }
+    }
+
+    private synchronized boolean isDrained() {
+        return !drafting && pipeline.isEmpty();
+    }
+
+    private synchronized boolean hasEnded() {
+        return ended;
+    }
+
     long ordinal() {
         return fence.ordinal();
     }
@@ -256,8 +303,10 @@ public final class Sequencer {
 
     private synchronized boolean takeTurn() {
         Ticket next = queue.peek();
-        boolean taken =
-                next != null && !drafting && (ended || pipeline.isEmpty() || inDoubt() != null || mayOverlap(next));
+        boolean taken = next != null
+                && !drafting
+                && !isDraining
+                && (ended || pipeline.isEmpty() || inDoubt() != null || mayOverlap(next));
         drafting |= taken;
         return taken;
     }

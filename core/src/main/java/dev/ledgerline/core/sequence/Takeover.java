@@ -8,6 +8,7 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.Liveness;
+import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.tenure.Term;
@@ -16,8 +17,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,11 +73,48 @@ public final class Takeover {
 
     /** The same for a term's one chosen heir, who expects no rival, and so reads the log only once. */
     public void inherit(TableState seen, String address) {
+        asHeir(seen, () -> succeed(seen.sequencer(), address, seen, platform::start));
+    }
+
+    /**
+     * The same if the sequencer, which has a tenure, wants to go. It is {@code asked} to {@link #abdicate}, so that its term needs
+     * no record and serves reads to the last. Nobody but this call knows the new term as its own, so that is led once.
+     */
+    public void accept(TableState seen, String address, Consumer<Entry.Fence> asked) {
+        asHeir(seen, () -> {
+            head.check().requireRunning();
+            seen.features().requireWritable();
+            head.check().together(liveness::lookAtOwnTenure, log.copyWatch()::look);
+            Entry.Fence fence = fenceAfter(seen, liveness.newTenuredTerm(), address);
+            asked.accept(fence);
+            head.passEndOf(Objects.requireNonNull(seen.sequencer()));
+            TableState known = log.terms().newest() > head.peek().termOrdinal() ? head.probe() : head.peek();
+            if (fence.equals(known.sequencer())) {
+                lead(new Sequencer(storage, log, head, leadership, fence, known), known, platform::start);
+            } else {
+                succeed(seen.sequencer(), address, known, platform::start);
+            }
+        });
+    }
+
+    private void asHeir(TableState seen, Runnable takeover) {
         LockWaits.await(inheriting, "taking the table over");
         try {
-            unlessSettled(seen, () -> succeed(seen.sequencer(), address, seen, platform::start));
+            unlessSettled(seen, takeover);
         } finally {
             inheriting.unlock();
+        }
+    }
+
+    /** Makes an heir's fence the last write of this process's term, which knows where its log ends. */
+    public void abdicate(Sequencer own, Entry.Fence next) {
+        // A fence must not hide a loss.
+        if (next.ordinal() == own.ordinal() + 1 && head.check().requireBase(LogCheck.lastOf(head.peek()))) {
+            own.finishWith(end -> IoClass.LOG.run(() -> {
+                if (head.fences().write(end, next)) {
+                    head.passFence(end);
+                }
+            }));
         }
     }
 
@@ -238,21 +278,10 @@ public final class Takeover {
         }
         AtomicReference<@Nullable Term> marked = new AtomicReference<>();
         AtomicReference<@Nullable TableState> found = new AtomicReference<>();
-        boolean hasTenure = liveness.goesOnInTenure(seen);
         head.check()
                 .together(
                         () -> {
-                            if (hasTenure) {
-                                writeFirst(() -> end(seen, address, 0));
-                            } else {
-                                // The new marker comes first, so that a store which takes no write costs the old term
-                                // nothing.
-                                writeFirst(() -> marked.set(liveness.newMarkedTerm(platform::randomLong)));
-                                end(
-                                        seen,
-                                        address,
-                                        Objects.requireNonNull(marked.get()).id());
-                            }
+                            marked.set(makeWay(seen, address));
                             found.set(endOfTerm.find(seen));
                         },
                         () -> new VacuumWitnesses(storage.store()).ensureOne(seen),
@@ -261,17 +290,29 @@ public final class Takeover {
         TableState end = found.get();
         Entry.Fence fence = end == null
                 ? null
-                : fence(end, Objects.requireNonNullElseGet(marked.get(), liveness::newTenuredTerm), address);
-        if (fence == null) {
+                : fenceAfter(end, Objects.requireNonNullElseGet(marked.get(), liveness::newTenuredTerm), address);
+        if (end == null || fence == null || !head.fences().write(end, fence)) {
             Optional.ofNullable(marked.get()).ifPresent(liveness::withdraw);
             yieldToSeal();
             return;
         }
-        TableState fenced = head.passFence(Objects.requireNonNull(end));
+        TableState fenced = head.passFence(end);
         if (fenced.slot() == 0) {
             log.copyWatch().look();
         }
         lead(new Sequencer(storage, log, head, leadership, fence, fenced), fenced, lastStep);
+    }
+
+    /** Ends the last term. In format 4 it returns the new one, whose marker comes first: a store that takes no write then costs the old term nothing. */
+    private @Nullable Term makeWay(TableState seen, String address) {
+        if (liveness.goesOnInTenure(seen)) {
+            writeFirst(() -> end(seen, address, 0));
+            return null;
+        }
+        AtomicLong marked = new AtomicLong();
+        writeFirst(() -> marked.set(liveness.newMarker(platform::randomLong)));
+        end(seen, address, marked.get());
+        return new Term(marked.get(), null);
     }
 
     private void writeFirst(Runnable write) {
@@ -337,10 +378,8 @@ public final class Takeover {
                 && (term.address().equals(address) || hasFailed.test(term));
     }
 
-    /** Returns null if a rival came first. */
-    private Entry.@Nullable Fence fence(TableState end, Term term, String address) {
+    private Entry.Fence fenceAfter(TableState last, Term term, String address) {
         boolean givesWord = storage.store().isRemote() && !address.isEmpty();
-        Entry.Fence fence = Entry.Fence.of(term, address, givesWord, end.slot() < 0 ? 0 : end.termOrdinal() + 1);
-        return head.fences().write(end, fence) ? fence : null;
+        return Entry.Fence.of(term, address, givesWord, last.slot() < 0 ? 0 : last.termOrdinal() + 1);
     }
 }

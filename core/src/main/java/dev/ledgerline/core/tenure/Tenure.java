@@ -62,6 +62,10 @@ public final class Tenure {
         boolean endsAll() {
             return ending != null && ending.endsAll;
         }
+
+        boolean isOpen() {
+            return ending != null && !ending.endsAll;
+        }
     }
 
     private final long id;
@@ -92,7 +96,7 @@ public final class Tenure {
     /** Whether the term was in force at the last look. Reads nothing. */
     public boolean holds(long term) {
         Newest known = newest();
-        return known.ending != null && !known.endsAll() && !known.revoked.contains(term);
+        return known.isOpen() && !known.revoked.contains(term);
     }
 
     /** Whether a durable record is known to have ended the term. Reads nothing. */
@@ -103,14 +107,13 @@ public final class Tenure {
 
     /** Whether it is worth beginning a term in. Reads nothing. */
     boolean isOpen() {
-        Newest known = newest();
-        return known.ending != null && !known.endsAll();
+        return newest().isOpen();
     }
 
-    /** For how long this process has known that all its terms have ended. Zero if they have not. */
+    /** For how long this process has known that none of its terms can be proven. Zero while it is open. */
     public Duration sinceEnd() {
         Newest known = newest();
-        return Duration.ofNanos(known.endsAll() ? platform.nanoTime() - known.seenNanos : 0);
+        return Duration.ofNanos(known.isOpen() ? 0 : platform.nanoTime() - known.seenNanos);
     }
 
     /** Learns of all records that were stored before this call. As a rule it takes one small request. */

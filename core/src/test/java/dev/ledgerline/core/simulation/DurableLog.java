@@ -33,6 +33,7 @@ final class DurableLog {
     private long ordinal;
     private boolean isOfFormat3;
     private Long tenure;
+    private boolean hasResigned;
     private long term;
     private String termsFolder;
     private long nextSlot;
@@ -53,6 +54,7 @@ final class DurableLog {
             return advanceCatalog();
         }
         isOfFormat3 = slot.stamp() != null;
+        hasResigned = slot.entries().stream().anyMatch(Entry.Resigned.class::isInstance);
         if (slot.entries().get(0) instanceof Entry.Fence fence) {
             ordinal = fence.ordinal();
             if (slot.number() > 0 && tenure == null && fence.tenure() != null) {
@@ -154,6 +156,9 @@ final class DurableLog {
         if (copiesOf(nextSlot).findAny().isPresent()
                 || copiesOf(nextSlot + 1).findAny().isPresent()) {
             world.truth.count("copy left out");
+        }
+        if (tenure != null && !hasResigned && isUnended()) {
+            world.truth.count("fence written by the sequencer");
         }
         if (fence.entries().size() > 1) {
             world.truth.count("vacant term");

@@ -9,6 +9,10 @@ import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.NoRoomException;
+import dev.ledgerline.core.sequence.NotSequencerException;
+import dev.ledgerline.core.sequence.Sequencer;
+import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
@@ -96,6 +100,80 @@ class FailoverTest {
                 .allSatisfy(node ->
                         assertThat(node.ledger.status().get(0).sequencer()).isEqualTo(heir.self()));
         third.append(1);
+    }
+
+    @Test
+    void itWritesItsHeirsFenceAndServesReadsUntilThen() {
+        List<String> records = cluster.store.objects().list(Tenures.FOLDER, "", 100);
+        List<List<StoreStep>> reads = new ArrayList<>();
+        third.assertCurrent();
+        old.pauseAt(Kind.CREATE.of("/fence"), () -> {
+            List<StoreStep> steps = third.store.recordSteps();
+            third.assertCurrent();
+            reads.add(List.copyOf(steps));
+        });
+
+        old.ledger.resign();
+
+        assertThat(reads).singleElement().satisfies(steps -> assertThat(steps).noneMatch(Kind.LIST.of("")));
+        assertThat(cluster.store.objects().list(Tenures.FOLDER, "", 100)).isEqualTo(records);
+        third.append(1);
+        assertThat(heir.ledger.status().get(0).takeovers()).isOne();
+    }
+
+    @Test
+    void itWritesNoFenceWhileASlotIsInFlight() {
+        List<StoreStep> steps = old.store.recordSteps();
+        old.pauseAt(Kind.CREATED.of("/log/"), () -> old.table().router().handOver());
+
+        old.append(1);
+
+        assertThat(steps).noneMatch(Kind.CREATE.of("/fence"));
+        assertThat(sequencer()).isEqualTo(heir.self());
+    }
+
+    @Test
+    void itWritesNoMoreOnceThatFenceMayLand() {
+        Sequencer term = old.table().log().leadership().sequencer();
+        old.store.delayWrite("/fence");
+        heir.store.failAlways(Kind.CREATE.of(""));
+        old.table().router().handOver();
+        heir.store.heal();
+
+        assertThatThrownBy(() -> term.submit(draft -> List.of(new Entry.RenamesCancelled())))
+                .isInstanceOf(NotSequencerException.class);
+        cluster.store.landLateWrites();
+        third.append(1);
+    }
+
+    @Test
+    void anHeirWhoseRequestArrivesTwiceOrGetsNoReplyLeadsOnce() {
+        heir.link = delivery -> {
+            delivery.arrive();
+            delivery.arrive();
+            throw new PeerUnreachableException("the reply was lost");
+        };
+
+        old.ledger.resign();
+
+        third.append(1);
+        assertThat(heir.ledger.status().get(0).takeovers()).isOne();
+        assertThat(cluster.objects("log/t"))
+                .filteredOn(name -> name.endsWith("/fence"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aTableThatSleepsAtAProcessWhichHasOutlivedItsTenureIsTakenOver() {
+        Long tenure = old.table().log().head().peek().sequencer().tenure();
+        old.ledger.tidy();
+        new Tenures(cluster.store, third.resources.resources()).get(tenure).end();
+        third.assertCurrent();
+
+        cluster.clock.advance(Duration.ofSeconds(5));
+        third.ledger.tidy();
+
+        assertThat(sequencer()).isEqualTo(third.self());
     }
 
     @Test
