@@ -37,6 +37,9 @@ public final class Tenure {
     /** People and tools may leave other things among the records. */
     private static final int LISTED = 8;
 
+    /** Whoever finds this many new records may be far behind, and lists them. */
+    private static final int READ_IN_TURN = 2;
+
     private static final int FAILED_WRITES = 3;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration MENDS_APART = Duration.ofSeconds(2);
@@ -119,7 +122,11 @@ public final class Tenure {
     /** Learns of all records that were stored before this call. As a rule it takes one small request. */
     public void look() {
         IoClass.LOG.run(() -> {
-            if (!isListed || (readNext() && readNext())) {
+            int found = 0;
+            while (isListed && found < READ_IN_TURN && readNext()) {
+                found++;
+            }
+            if (!isListed || found == READ_IN_TURN) {
                 readListed();
             }
         });
