@@ -44,7 +44,7 @@ class SimulationTest {
                             "root came back",
                             "delete landed twice")
                     .containsKeys("copy came back", "copy left out", "tenure ended for another table", "table switched")
-.containsKey("fence written by the sequencer")
+                    .containsKey("fence written by the sequencer")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
                     .containsKeys("proof given", "proof refused")
