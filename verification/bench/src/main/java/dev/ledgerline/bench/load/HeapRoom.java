@@ -9,7 +9,9 @@ import java.lang.ref.Reference;
  */
 public final class HeapRoom {
     private static final int BYTES_PER_MERGED_FILE = 2_000;
-    private static final int PIECE_BYTES = 128 << 10;
+
+    /** These fill ZGC's medium pages. It splits those for small objects, but never joins small pages for a run's bytes. */
+    private static final int PIECE_BYTES = 1 << 20;
 
     private HeapRoom() {}
 
