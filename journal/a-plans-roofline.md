@@ -29,6 +29,10 @@ So a real plan adds about 6 ms to its looks: MinIO's own millisecond, the calls 
 Reading the scheduler for the fill showed a second fault. The background could begin a call only while fewer than 48 of any class were in flight, and by arithmetic a sequencer's log holds 35 to 60.
 So the busier a table was, the less its compaction could read. The log's calls now raise that limit, up to 72.
 
+At ten times the rates the disks filled at only 55 MB a second, and plans went on fetching blocks for a minute. The [pacing](io-layer.md#pacing) halved the background's rate after any nine slow calls of the log.
+A busy log has 80 such groups a second, and a pause of the collector makes one slow, so the rate fell though the store had room. That held compaction back too. The calls of 200 ms are now judged together.
+In simulated time, with 700 calls a second and three pauses of 20 ms, the background moves 185 MiB a second in place of 19. The real runs did not record the rate, so that this was their cause is an inference.
+
 ## Processor time
 
 The mean plan at 60M files has 2,300 files, or 400 KB of JSON. A prototype without HTTP, SQL, a proof or checksums needed 0.6 to 0.9 ms for it. That is 4,400 to 6,600 plans a second on four cores, so the target of 4,000 allows next to nothing else.

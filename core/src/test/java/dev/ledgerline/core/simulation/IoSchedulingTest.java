@@ -259,15 +259,28 @@ class IoSchedulingTest {
         assertThat(backgroundBytes / 10).isGreaterThan(64 << 20);
     }
 
+    @Test
+    void norDoTheManyCallsOfABusyLogBesideCollections() {
+        run(() -> {
+            fillAhead(() -> distant(25, 100) + 12, 2000);
+            for (int i = 0; i < 40; i++) {
+                callLog(Kind.READ, 700, 0.3, () -> distant(25, 100));
+                scheduler.freeze(tasks, Duration.ofMillis(20));
+            }
+        });
+
+        assertThat(backgroundBytes / 10).isGreaterThan(64 << 20);
+    }
+
     private void run(Runnable story) {
         assertThat(scheduler.run(story, () -> {})).isNull();
     }
 
-    private void callLog(Kind kind, int perSecond, int seconds, DoubleSupplier millis) {
+    private void callLog(Kind kind, int perSecond, double seconds, DoubleSupplier millis) {
         call(IoClass.LOG, kind, perSecond, seconds, millis);
     }
 
-    private void call(IoClass ioClass, Kind kind, int perSecond, int seconds, DoubleSupplier millis) {
+    private void call(IoClass ioClass, Kind kind, int perSecond, double seconds, DoubleSupplier millis) {
         for (int i = 0; i < perSecond * seconds; i++) {
             platform.start(() -> {
                 double start = nowMillis();

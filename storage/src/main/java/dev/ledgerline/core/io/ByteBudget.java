@@ -21,7 +21,7 @@ final class ByteBudget {
 
     private static final double LONGEST_BURST_SECONDS = 0.02;
     private static final long RECENT_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final long CUTS_APART_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
     private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
 
     private final Platform platform;
@@ -32,7 +32,9 @@ final class ByteBudget {
     private long settledNanos;
     private long spentNanos;
     private long loggedNanos;
-    private long cutNanos;
+    private long periodStartNanos;
+    private int periodCalls;
+    private int periodSlowCalls;
 
     ByteBudget(Platform platform) {
         this.platform = platform;
@@ -40,7 +42,7 @@ final class ByteBudget {
         this.settledNanos = platform.nanoTime();
         this.spentNanos = settledNanos - RECENT_NANOS;
         this.loggedNanos = spentNanos;
-        this.cutNanos = spentNanos;
+        this.periodStartNanos = settledNanos;
     }
 
     /** Waits, in order of arrival, until earlier transfers are paid for, and then charges this one. */
@@ -65,13 +67,25 @@ final class ByteBudget {
         }
     }
 
+    /**
+     * A period's calls are judged together, since a busy log has some slow group in most seconds by chance.
+     *
+     * @param slowly whether this call ends a {@linkplain Latencies#GROUP group} that was slow
+     */
     synchronized void logAnswered(boolean slowly) {
         long now = settle();
         loggedNanos = now;
-        if (slowly && now - spentNanos < RECENT_NANOS && now - cutNanos >= CUTS_APART_NANOS) {
-            cutNanos = now;
+        periodCalls++;
+        periodSlowCalls += slowly ? Latencies.GROUP : 0;
+        if (now - periodStartNanos < PERIOD_NANOS) {
+            return;
+        }
+        if (3 * periodSlowCalls >= periodCalls && now - spentNanos < RECENT_NANOS) {
             rate = Math.max(LEAST_RATE * (1 + backlogSeconds / BACKLOG_SECONDS), rate / 2);
         }
+        periodStartNanos = now;
+        periodCalls = 0;
+        periodSlowCalls = 0;
     }
 
     synchronized long bytesPerSecond() {
