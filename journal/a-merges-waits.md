@@ -69,6 +69,17 @@ The profiles of this part are by async-profiler, of single runs with 6M files an
 | **A rehearsal**, 120 times, on copies of 14,000 of the table's own files | Made-up files would have other kinds of column, and the compiled code would be thrown away. It costs about 6 core-seconds and the compiler's, once |
 | **[Folds](folded-results.md), and passing runs by their range** | |
 
+At 60M files with 12 columns on the distant store, with three coordinators on four quiet cores each, one run of each:
+
+| Seconds | `78b2bc69` | `aefceb1d`, with the first three changes, and other work on commits and proofs |
+| --- | --- | --- |
+| The merge | 10.3 | 6.3 |
+| Its plan; its tasks; its commit | 1.0; 6.6; 2.5 | 1.1; 4.2; 0.9 |
+| A task's mean wait for a place | 3.4 | 2.3 |
+| Small plans' p99 meanwhile, ms | 117 | 92 |
+
+The other changes were not timed by themselves.
+
 ### Wrong guesses
 
 - **That cold code made the checks slow.** With the rehearsal they cost what they did without it, once both are scaled by the commits' cost in the same run. Their loops are compiled within the first second.

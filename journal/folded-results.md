@@ -37,4 +37,18 @@ This is the compaction that would have followed, so it adds no work.
 - **No new format.** Release 0.4.0 never looks for these objects, and lands the results as they are. Cleanup goes by the merge's slot, which the folded runs carry.
 - **A claim is never taken back.** If its coordinator dies, the commit waits until no fold has come for 10 s, and lands that group's 60 runs.
 
-A first run, with three merges of 170,000 files on starved cores and a takeover among them, left 15 more runs and gave right answers.
+## What it gave
+
+One run of `1d6369c4`, in the same setting as above. The load generator stalled during the tasks, so all groups became ready together, and the merges' whole times say nothing.
+
+| | Before | With folds |
+| --- | --- | --- |
+| Live runs after the landing | 1,129 | under 300, as when calm |
+| Small plans then | a median of 1.5 s | a p99 of 80 to 184 ms |
+| The merges' commits | 12 to 26 s, before their other waits were removed | 20 to 26 s |
+
+A fold took about 5 s, and its coordinator's cores were a quarter idle: it fetched, merged, read back and indexed in turn, for the adds and then for the removes.
+Now two groups go at once, each with its removes beside its adds. Only the merging itself takes turns, since it needs most of the memory for maintenance.
+
+While a table is crowded, each result is still indexed and fetched by all, though its fold makes that useless. Leaving it out might save 25 core-seconds in three merges,
+but a group whose fold never comes would then land without indexes.

@@ -12,17 +12,22 @@ import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import java.time.Duration;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,12 +48,17 @@ public final class ResultFolder {
     /** Longer than a fold takes on a busy coordinator. One that has died with its claim costs a commit this much. */
     private static final Duration STANDSTILL = Duration.ofSeconds(10);
 
-    private static final int RUNS_FETCHED_AT_ONCE = 8;
+    private static final int RUNS_FETCHED_AT_ONCE = 12;
+
+    /** A fold waits for the store for most of its time. */
+    private static final int GROUPS_AT_ONCE = 2;
+
+    private record Group(Entry.MergeOpened merge, int number, Set<Integer> taken) {}
 
     /** What this process knows of an open merge. */
     private static final class Seen {
         /** The groups that this process or another has claimed. */
-        final BitSet taken = new BitSet();
+        final Set<Integer> taken = ConcurrentHashMap.newKeySet();
 
         final long sinceNanos;
 
@@ -64,12 +74,17 @@ public final class ResultFolder {
     private final Storage storage;
     private final Planner planner;
     private final Map<RunId, Seen> seen = new HashMap<>();
+
+    /** A merge of runs takes most of the memory for maintenance. Checkpoints must not queue for it behind several. */
+    private final Lock memoryTurn;
+
     private long nextLookNanos;
 
     public ResultFolder(TableLog table, Planner planner) {
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
+        this.memoryTurn = storage.platform().newLock();
         this.nextLookNanos = storage.platform().nanoTime();
     }
 
@@ -123,7 +138,7 @@ public final class ResultFolder {
         return Change.concat(List.of(results));
     }
 
-    /** Folds one group, and returns whether there was any. */
+    /** Folds the groups that are ready and that nobody else has claimed, and returns whether there were any. */
     public boolean runDue() {
         TableState state = table.head().peek();
         long nowNanos = storage.platform().nanoTime();
@@ -132,46 +147,59 @@ public final class ResultFolder {
             return false;
         }
         boolean areNeeded = Folds.areNeeded(state);
+        nextLookNanos = nowNanos + (areNeeded ? LOOK_EVERY : LOOK_AT_SLOW_MERGE_EVERY).toNanos();
+        List<Group> ready = new ArrayList<>();
         for (Entry.MergeOpened merge : state.merges()) {
             Seen own = seen.computeIfAbsent(merge.id(), id -> new Seen(nowNanos));
             own.isDue |= areNeeded || nowNanos - own.sinceNanos > SLOW_MERGE.toNanos();
-        }
-        for (Entry.MergeOpened merge : state.merges()) {
-            Seen own = Objects.requireNonNull(seen.get(merge.id()));
-            if (own.isDue && foldSome(merge, own.taken)) {
-                return true;
+            if (own.isDue) {
+                ready.addAll(readyIn(merge, own.taken));
             }
         }
-        nextLookNanos = nowNanos + (areNeeded ? LOOK_EVERY : LOOK_AT_SLOW_MERGE_EVERY).toNanos();
-        return false;
+        AtomicBoolean worked = new AtomicBoolean();
+        storage.resources().cores().forEachBlocking(ready, GROUPS_AT_ONCE, group -> {
+            if (foldUnlessTaken(group)) {
+                worked.set(true);
+            }
+        });
+        return worked.get();
     }
 
-    private boolean foldSome(Entry.MergeOpened merge, BitSet taken) {
+    private List<Group> readyIn(Entry.MergeOpened merge, Set<Integer> taken) {
         Folds folds = new Folds(storage, merge);
-        if (taken.cardinality() == folds.groups()) {
-            return false;
+        if (taken.size() == folds.groups()) {
+            return List.of();
         }
         Set<Integer> finished = Set.copyOf(new MergeObjects(storage, merge.id()).finishedTasks(merge.tasks()));
-        for (int group = taken.nextClearBit(0); group < folds.groups(); group = taken.nextClearBit(group + 1)) {
-            if (finished.containsAll(folds.tasksOf(group))) {
-                boolean isOwn = folds.claim(group);
-                taken.set(group);
-                if (isOwn) {
-                    folds.write(group, fold(merge.id(), folds.tasksOf(group)));
-                    return true;
-                }
-            }
+        return IntStream.range(0, folds.groups())
+                .filter(number -> !taken.contains(number) && finished.containsAll(folds.tasksOf(number)))
+                .mapToObj(number -> new Group(merge, number, taken))
+                .toList();
+    }
+
+    private boolean foldUnlessTaken(Group group) {
+        Folds folds = new Folds(storage, group.merge);
+        boolean isOwn = table.head().peek().merge(group.merge.id()).isPresent() && folds.claim(group.number);
+        group.taken.add(group.number);
+        if (isOwn) {
+            folds.write(group.number, fold(group.merge.id(), folds.tasksOf(group.number)));
         }
-        return false;
+        return isOwn;
     }
 
     private Fold fold(RunId merge, List<Integer> tasks) {
         try {
             Change all = resultsOf(storage, merge, tasks);
             Change inputs = new Change(worthFolding(all.adds()), worthFolding(all.removes()), false, 0);
-            Change outputs = new Change(merged(merge, inputs.adds()), merged(merge, inputs.removes()), false, 0);
-            outputs.adds().forEach(this::index);
-            return new Fold(inputs, outputs);
+            Cores cores = storage.resources().cores();
+            cores.forEachBlocking(inputs.runs().toList(), RUNS_FETCHED_AT_ONCE, storage.runs()::fetchIfSmall);
+            List<RunRef> adds = new ArrayList<>();
+            List<RunRef> removes = new ArrayList<>();
+            List<Runnable> halves = List.of(
+                    () -> merged(merge, inputs.adds()).map(this::indexed).ifPresent(adds::add),
+                    () -> merged(merge, inputs.removes()).ifPresent(removes::add));
+            cores.forEachBlocking(halves, halves.size(), Runnable::run);
+            return new Fold(inputs, new Change(adds, removes, false, 0));
         } catch (LedgerlineException e) {
             // If two of them name one path, the commit says so.
             LOG.info("Some results of merge {} land as they are: {}", merge, e.detail());
@@ -184,30 +212,36 @@ public final class ResultFolder {
         return small.size() < Folds.FEWEST_RUNS ? List.of() : small;
     }
 
-    /** With the merge's own slot, so that cleanup spares it for as long as the merge is open. */
-    private List<RunRef> merged(RunId merge, List<RunRef> runs) {
+    /** With the merge's own slot, so that cleanup spares it for as long as the merge is open. Empty only if the runs are. */
+    private Optional<RunRef> merged(RunId merge, List<RunRef> runs) {
         if (runs.isEmpty()) {
-            return runs;
+            return Optional.empty();
         }
-        storage.resources().cores().forEachBlocking(runs, RUNS_FETCHED_AT_ONCE, run -> storage.runs()
-                .fetchIfSmall(run));
-        RunRef merged = RunMerger.merge(
-                storage.openWhole(runs),
-                storage.runs(),
-                merge.bornSlot(),
-                0,
-                Duplicates.REFUSE,
-                MemoryBudget.Use.MAINTENANCE,
-                Cores.Priority.BULK);
-        return List.of(Objects.requireNonNull(storage.readBack(merged, Cores.Priority.BULK)));
+        RunRef merged;
+        Turns.leave();
+        memoryTurn.lock();
+        try {
+            merged = RunMerger.merge(
+                    storage.openWhole(runs),
+                    storage.runs(),
+                    merge.bornSlot(),
+                    0,
+                    Duplicates.REFUSE,
+                    MemoryBudget.Use.MAINTENANCE,
+                    Cores.Priority.BULK);
+        } finally {
+            memoryTurn.unlock();
+        }
+        return Optional.of(Objects.requireNonNull(storage.readBack(merged, Cores.Priority.BULK)));
     }
 
-    private void index(RunRef run) {
+    private RunRef indexed(RunRef run) {
         storage.resources()
                 .cores()
                 .forEachBlocking(
                         IndexedColumn.streamsOf(table.head().peek()),
                         planner.indexer().builders(),
                         column -> planner.indexer().build(storage.runs().open(run), column, STANDSTILL));
+        return run;
     }
 }
