@@ -44,7 +44,7 @@ And since the machine keeps only the newest term, calls to a storeless sequencer
 
 ## After an outage
 
-When a store came back from a hang that all had met, a follower's next write was quick while the sequencer still worked its backlog off. 27 of a hundred tables changed hands for that reason.
+When a store came back from a hang that all had met, a follower's next write was quick while the sequencer still worked its backlog off. About 18 of a hundred tables changed hands for that reason.
 Now the follower's time is that of its own last outage, for 2 s after that has ended.
 The first form compared the outage with the round that ended it. But that round is often one that hung itself, so the outage went unnoticed. The second form has not been run on a real store.
 
@@ -56,7 +56,7 @@ The same dumps had 14 threads of the heir building the decoder for its first for
 
 ## Where a freeze's time goes
 
-One run of the main job on quiet cores, at 60M files and before tenures, with the sequencer frozen for good:
+One run of the main job on quiet cores, at 60M files and before tenures, with the sequencer frozen:
 
 | Until it was missed | The takeover | Slowest plan | Slowest commit | Waits as usual after |
 | --- | --- | --- | --- | --- |
@@ -64,6 +64,16 @@ One run of the main job on quiet cores, at 60M files and before tenures, with th
 
 So the aim of no plan over a second was missed. In another run, during the merge, it was missed only after 0.85 s, and a plan took 1.36 s. No collection there took over 90 ms, so what had earned that patience is not known.
 The load generator stalled in both runs, just before the fault.
+
+Two runs without a merge had 2M files, 25 commits and 20 plans a second, and two cores for each coordinator. The host took part of those, and more in the first run. The slowest plan and commit around each fault, in seconds:
+
+| Fault | Before tenures and the changes above | With them |
+| --- | --- | --- |
+| Frozen | 1.9; 2.4 | 1.5; 1.9 |
+| Cut off | 1.9; 1.9 | 1.0; 1.4 |
+| Killed | 1.8; 3.7 | 0.5; 0.9 |
+
+Each fault cost one term, and every answer was right. In the second run, requests due 2 s after a fault waited as before it, except after the freeze, where commits took up to 0.8 s a second later.
 
 ## How it meets [tenures](tenures.md)
 

@@ -112,13 +112,15 @@ Every figure is one run on a directory, with 12 columns, on a host that took 15 
 | the window's first form, and the [client's changes](client-failover.md#no-probes-between-requests) | 2 × 2 | the same | 386 | 377 | at once |
 | the same, with batches | 2 × 2 | the same | 166; the load generator was up to 6 s late | 1,461 | at once |
 | as now | 3 × 1 | 540; 437 | 153 | 164 | at once |
-| as now, better warmed | 2 × 1 | 770; 290 | 242, and 304 after the first 5 s | 140 | 1 s |
+| as now, better warmed | 2 × 1 | 770; 290 | 242, and 296 after the first 5 s | 140 | 1 s |
 
 **The aim of 90% is missed**: 83% in the last run, and 35% in the one before, where compilers took a third of the processor and the capacity was measured a minute later. Refusing and reading bodies took 3 to 4% there.
 The loss is in the first five seconds, in which the queue fills, clients open connections, and code that has never refused is compiled again. The window and the client's changes were not timed apart.
 The bench had hidden part of this: a writer waited for its last commit, which lowered the load. It no longer does in an overload.
 
-Plans were not changed. With statistics on one core, 638 were due a second against a capacity of 89, and 51 were in time.
+Plans were not changed. They miss the aim too, on one core: 51 of a capacity of 89 were in time with 638 due, and 185 of 337 with 484 due.
+In the second run only 17 a second were started or waiting when their clients left, and the rest were refused. But a plan took three times as long at the core as in the later run for the capacity, and the rate rose to the end.
+So the compilers are suspected. That was not profiled.
 
 ## The details as built
 

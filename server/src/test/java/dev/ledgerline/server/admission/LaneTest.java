@@ -291,7 +291,7 @@ class LaneTest {
                 }
             }
             while (!writes.isEmpty()) {
-                freeMillis = Math.max(freeMillis, now) + 1000.0 / perSecond;
+                freeMillis = Math.max(freeMillis, (double) now) + 1000.0 / perSecond;
                 begun.add(new Begun(now, (long) freeMillis + slotMillis, writes.remove()));
             }
         }
