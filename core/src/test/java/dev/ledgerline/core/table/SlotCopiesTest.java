@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreException;
@@ -404,6 +405,22 @@ class SlotCopiesTest {
 
         assertThat(objects.names()).contains(lost);
         cluster.assertDurable();
+    }
+
+    @Test
+    @KnownBug(value = "reads-wait-for-a-late-slot", failsWith = "a read while the slot is late")
+    void aReadNeedsNoWriteWhileASlotIsLaterThanItsCopy() {
+        Node node = cluster.startRemote("a");
+        node.append(2);
+        node.store.failAlways(Kind.CREATED.of(TableFixture.SLOT_COPY));
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> node.send(Edit.remove("file-1"), KEYED));
+        loseLastSlot();
+        node.store.heal();
+        node.store.failAlways(SLOT);
+
+        assertThat(catchThrowable(node::version))
+                .as("a read while the slot is late")
+                .isNull();
     }
 
     @Test
