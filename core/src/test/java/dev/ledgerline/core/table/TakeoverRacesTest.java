@@ -236,9 +236,10 @@ class TakeoverRacesTest {
         sequencer.assertCurrent();
     }
 
-    @Test
-    void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess() {
-        follower.isOfferedProofs = false;
+    @ParameterizedTest(name = "proofs are offered: {0}")
+    @ValueSource(booleans = {false, true})
+    void aTermThatNeverLedGetsNoWordFromAnEarlierTermOfItsProcess(boolean isOfferedProofs) {
+        follower.isOfferedProofs = isOfferedProofs;
         Entry.Fence rival =
                 Entry.Fence.of(new Term(7, start.sequencer().tenure()), "sequencer", true, start.termOrdinal() + 1);
         Log log = follower.table().log().log();
@@ -264,14 +265,17 @@ class TakeoverRacesTest {
             answers.add(delivery.arrive());
             return answers.get(answers.size() - 1);
         };
+        follower.proofLink = follower.feedLink;
 
         follower.assertCurrent();
 
-        // The first question is of the earlier term, and longer answers are to a roll call.
+        // The first question is of the earlier term, unless a proof has shown its end. Longer answers are to a roll
+        // call.
         assertThat(answers)
                 .map(answer -> answer.length)
-                .containsOnlyOnce(Long.BYTES)
-                .contains(0);
+                .contains(0)
+                .filteredOn(length -> length > 0 && length <= Long.BYTES)
+                .isEqualTo(isOfferedProofs ? List.of() : List.of(Long.BYTES));
     }
 
     @Test

@@ -77,7 +77,8 @@ class ConditionTest {
     void aKeywordOfAnyDialectCanNameAColumnWithoutQuotes() {
         String keywords =
                 "in is between like escape distinct from isnull notnull symmetric binary as cast try_cast key_set"
-                        + " date timestamp with double precision x case select interval ilike xor key order current number day";
+                        + " date timestamp with double precision x case select interval ilike xor key order current number day"
+                        + " asymmetric safe_cast time zone rlike regexp similar collate timestamptz timestamp_ntz float real";
 
         for (String name : keywords.split(" ", -1)) {
             for (String sql :
