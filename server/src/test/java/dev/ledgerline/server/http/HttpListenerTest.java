@@ -10,6 +10,7 @@ import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
 import dev.ledgerline.core.plan.IndexPending;
+import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.server.Reply;
 import dev.ledgerline.server.Served;
 import dev.ledgerline.server.Wire;
@@ -45,6 +46,7 @@ class HttpListenerTest {
         List<Route> routes = List.of(
                 Route.of("probe", "GET /probe", Role.ANYONE, Exchange::sendNoContent),
                 Route.of("hang", "GET /hang/{lane}/{table}", Role.ANYONE, this::hang),
+                Route.of("write", "GET /write", Role.ANYONE, this::write),
                 Route.of("postpone", "GET /postpone", Role.ANYONE, this::postpone),
                 Route.of("list", "GET /list?pieces&lines", Role.ANYONE, this::listThenFail));
         listener.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON, () -> Sequencing.NONE));
@@ -122,6 +124,31 @@ class HttpListenerTest {
         Served.await("the lane is idle", () -> admission.upkeep().running() == 0);
         assertThat(started).hasValue(patient.size());
         patient.forEach(wire -> wire.begin("GET /probe").reply().expect(204));
+    }
+
+    @Test
+    void writesThatWaitForTheirSequencerKeepNewOnesUnstartedAndRepliesTellOfTheOverload() {
+        assertThat(get("/probe").reply().headers()).doesNotContainKey("ledgerline-overloaded");
+        Wire first = get("/write");
+        Served.await("the first has begun", () -> started.get() == 1);
+        Served.await("some are held back", () -> {
+            get("/write");
+            return admission.commits().waiting() > 0 && admission.commits().running() == 0;
+        });
+
+        // A fresh one, since an overloaded lane refuses those that have waited.
+        Served.await("it says so", () -> {
+            get("/write");
+            admission.commits().noteAbandoned();
+            listener.enforceDeadlines();
+            return get("/probe").reply().headers().containsKey("ledgerline-overloaded");
+        });
+
+        released.complete(null);
+        first.reply().expect(204);
+        Served.await("all have gone on", () -> admission.commits().waiting() == 0);
+        listener.enforceDeadlines();
+        assertThat(get("/probe").reply().headers()).doesNotContainKey("ledgerline-overloaded");
     }
 
     @Test
@@ -220,6 +247,14 @@ class HttpListenerTest {
             started.incrementAndGet();
             released.join();
             exchange.sendNoContent();
+        });
+    }
+
+    private void write(Exchange exchange) {
+        Pending<Void> write = new Pending<>(released.thenApply(unused -> true), released::join);
+        exchange.runIn(admission.commits(), () -> {
+            started.incrementAndGet();
+            exchange.steps().awaitHoldingOthersBack(write, 0, admission.commits(), done -> exchange.sendNoContent());
         });
     }
 
