@@ -3,6 +3,7 @@ package dev.ledgerline.spark;
 import dev.ledgerline.spark.rules.EmptyNamespaceParser;
 import dev.ledgerline.spark.rules.EvolvedSources;
 import dev.ledgerline.spark.rules.HiddenMergeKeys;
+import dev.ledgerline.spark.rules.JoinKeys;
 import dev.ledgerline.spark.rules.PlanReplaceWhere;
 import dev.ledgerline.spark.rules.ResolveOverwrites;
 import dev.ledgerline.spark.rules.StatedOptions;
@@ -41,6 +42,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
             extensions.injectHintResolutionRule(session -> new Variables.InValues());
             extensions.injectResolutionRule(ResolveOverwrites::new);
             extensions.injectPreCBORule(session -> new PlanReplaceWhere());
+            extensions.injectPreCBORule(session -> new JoinKeys());
             extensions.injectOptimizerRule(session -> new TargetCopies());
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
             extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());

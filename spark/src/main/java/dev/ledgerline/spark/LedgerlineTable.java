@@ -60,6 +60,7 @@ public final class LedgerlineTable
     private final Layout layout;
     private final Layout layoutInPlans;
     private final TableDefinition definition;
+    private final long likelyFiles;
     private final boolean isMoved;
     private final @Nullable String keys;
     private volatile @Nullable InsertOnlyMerge insertOnlyMerge;
@@ -80,6 +81,7 @@ public final class LedgerlineTable
         this.layout = Layout.of(info);
         this.layoutInPlans = layout;
         this.definition = info.definition();
+        this.likelyFiles = info.liveFiles();
         this.isMoved = false;
         this.keys = null;
         this.purpose = purpose;
@@ -91,6 +93,7 @@ public final class LedgerlineTable
         this.layoutInPlans = layoutInPlans;
         this.keys = keys;
         this.definition = loaded.definition;
+        this.likelyFiles = loaded.likelyFiles;
         this.isMoved = true;
         this.purpose = loaded.purpose;
     }
@@ -162,6 +165,11 @@ public final class LedgerlineTable
     /** Whether the statement that loaded it has made a commit. */
     public boolean isWritten() {
         return isWritten;
+    }
+
+    /** As many as it had when it was loaded. */
+    public long likelyFiles() {
+        return likelyFiles;
     }
 
     public TableDefinition definition() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The files of one plan, as the driver knows them: a count and some key ranges.
  *
  * @param where the condition; null is all files
- * @param keys a condition of key sets that narrows it, if any
+ * @param keys a condition of key sets, or of a join's values, that narrows it, if any
  * @param files how many the plan holds, before {@code groups} narrows it
  */
 public record FileSelection(

@@ -6,6 +6,7 @@ import dev.ledgerline.spark.TableRef;
 import dev.ledgerline.spark.Trees;
 import dev.ledgerline.spark.dml.Rewrite;
 import dev.ledgerline.spark.stream.StreamScan;
+import dev.ledgerline.spark.transaction.Read;
 import dev.ledgerline.spark.transaction.provenance.Provenance;
 import java.util.List;
 import java.util.Set;
@@ -152,9 +153,7 @@ public final class PlanBuilder
                 return new StreamScan(table, options);
             }
             ReadColumns columns = new ReadColumns(table.layout(), required);
-            scan = rewrite != null
-                    ? rewrite.scanOf(plan(), columns, pushed())
-                    : new PlanScan(plan(), columns, pushed());
+            scan = rewrite != null ? rewrite.scanOf(plan(), columns, pushed()) : plainScan(columns);
         }
         TableRef read = scan.files().table();
         Provenance.watch(
@@ -162,6 +161,22 @@ public final class PlanBuilder
                 scan.files().where(),
                 scan.columnsUsed());
         return scan;
+    }
+
+    private PlanScan plainScan(ReadColumns columns) {
+        FileSelection files = plan();
+        List<String> keyColumns = table.definition().keyColumns().stream()
+                .filter(name -> columns.all().getFieldIndex(name).isDefined())
+                .toList();
+        return keyColumns.isEmpty() || files.files() < 2 || !isPlainRead()
+                ? new PlanScan(files, columns, pushed())
+                : new KeyedScan(
+                        files,
+                        columns,
+                        pushed(),
+                        keyColumns,
+                        keys -> FileSelection.plan(
+                                files.table(), files.where(), Read.both(files.keys(), keys), options));
     }
 
     private FileSelection plan() {
