@@ -179,12 +179,13 @@ public final class Excerpt {
         long limit = checksums == null ? fileBytes : checksums.bodyBytes();
         List<Span> joined = new ArrayList<>();
         for (Span span : spans) {
+            if (span.start >= span.end) {
+                continue;
+            }
             long start = span.start / BLOCK_BYTES * BLOCK_BYTES;
             long end = Math.min(limit, (span.end + BLOCK_BYTES - 1) / BLOCK_BYTES * BLOCK_BYTES);
             Span last = joined.isEmpty() ? null : joined.get(joined.size() - 1);
-            if (span.start >= span.end) {
-                continue;
-            } else if (last != null && start <= last.end + gapBytes) {
+            if (last != null && start <= last.end + gapBytes) {
                 joined.set(joined.size() - 1, new Span(last.start, Math.max(end, last.end)));
             } else {
                 joined.add(new Span(start, end));
