@@ -74,9 +74,6 @@ final class QueryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (format == Format.PARQUET && output == null && System.console() != null) {
-            throw LedgerlineException.badRequest("Parquet is not for a terminal. Name a file with --output.");
-        }
         long startNanos = System.nanoTime();
         try (LedgerlineClient client = coordinators.connect();
                 Query query = new Rows(client).query(sql, at.at())) {

@@ -70,7 +70,7 @@ public final class JoinKeys extends Rule<LogicalPlan> {
         for (Expression term :
                 join.condition().isDefined() ? termsOf(join.condition().get()) : List.<Expression>of()) {
             if (term instanceof EqualTo equal) {
-                for (EqualTo pair : List.of(equal, new EqualTo(equal.right(), equal.left()))) {
+                for (EqualTo pair : List.of(equal, new EqualTo(/* left= */ equal.right(), /* right= */ equal.left()))) {
                     if (needsPair || type == RightOuter$.MODULE$) {
                         Sides sides = narrowed(new Sides(left, right), pair.left(), pair.right());
                         left = sides.keyed;

@@ -30,6 +30,7 @@ final class KeyedScan extends PlanScan implements SupportsRuntimeV2Filtering {
      * Several steps of a query can share a scan, and only some of them the join. Spark asks for the batch right after it
      * has given the values, on the same thread.
      */
+    @SuppressWarnings("ThreadLocalUsage") // No value outlives the next call.
     private final ThreadLocal<@Nullable PlanScan> nextBatch = new ThreadLocal<>();
 
     /** @param planner gives the files that also meet a further condition */
