@@ -30,6 +30,9 @@ final class Pipeline {
     /** With so many proposals in flight, a table counts as wholly busy. */
     private static final int BUSY_PROPOSALS = 20;
 
+    /** Writes that seem slow may only be waiting for a core, and a longer gap would add to that. */
+    private static final Duration LONGEST_GAP = Duration.ofMillis(30);
+
     /** As they do in a process without background work. */
     private static final int PILE_OF_MILESTONES = 500;
 
@@ -99,7 +102,8 @@ final class Pipeline {
         int slotsPerWrite = Math.max(
                 FEWEST_SLOTS_PER_WRITE,
                 Math.min(MOST_SLOTS_PER_WRITE, FEWEST_SLOTS_PER_WRITE * BUSY_PROPOSALS / proposals));
-        return flights.getLast().sentNanos + usualWriteNanos / slotsPerWrite - platform.nanoTime();
+        long gapNanos = Math.min(LONGEST_GAP.toNanos(), usualWriteNanos / slotsPerWrite);
+        return flights.getLast().sentNanos + gapNanos - platform.nanoTime();
     }
 
     @Nullable
