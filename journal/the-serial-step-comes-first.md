@@ -56,13 +56,28 @@ The cache admits by frequency, so under pressure it drops a new slot first, and 
 | 150 | 14; by load | 98, 195; 90, 265 | 941; 769 |
 | 500 | 14; 7; 4; by load | 105, 263; 95, 274; 91, 251; 92, 265 | 994; 828; 624; 621 |
 
-"By load" goes from 14 to 4 as the proposals in flight go from 5 to 20. The runs were short, so one stall sets a p99.
+"By load" goes from 14 to 4 as the proposals in flight go from 5 to 20, with 30 ms between slots at most. The runs were short, so one stall sets a p99.
 
 ## Towards 3,000 a second
 
 In simulated time, where computing is free, 900 writers made 3,100 commits of 12 KB a second through two followers, over 3.5 s. A tail of 64 MiB in place of 32 gave 2,900 over 4 s, so the tail was not the limit.
 On three quiet coordinators of four cores, with 3M hashed files of 40 columns, the rate was 1,521. The followers were the limit: half of their samples went on asking the stored runs, of which there seemed to be about 300.
 Fifteen folds came each second, one job at a time merged them, and every ten seconds no job began until the slowest had ended. Three now merge folds at once, and short jobs go on beside a slow one.
+The next run, with others' changes too, made 1,779, and the sequencer was the limit. **The aim is missed.** Its profile before was flat: the collector 25%, compaction and indexes 17%, preparing 11%, the draft 10%, the store's client 11%.
+
+## What became of the backlog
+
+The load of `bench backlog` on 80M files, with coordinators of two cores, on a host that stole 15 to 30% of the processor time. One run each, with others' changes too, and answers not checked.
+
+| Build | Before the merges | Terms after the first 25 s | Over 3 s behind | Behind at the end |
+| --- | --- | --- | --- | --- |
+| before | never caught up with the cold start | 6 | 111 s | 7,911 |
+| after | caught up in 12 s | 1, for the freeze | 75 s | 5,261 |
+
+**So it still fails there**, where 10 s are allowed. The spiral of takeovers is gone, but the successor made only 70 to 240 commits a second while it also served merges' tasks and compiled its code.
+In a second run, with a profiler, its draft took 3% of its samples, and commits still waited 740 ms for it and 430 for their slot. I take both for waits for a core, but did not measure that.
+A commit then takes twice what the [write window](overload.md) allows, so each coordinator's window shrinks towards its least 16, whatever room the sequencer has. That gives about the 45 a second that each passed on.
+Next to try: a least window of one batch, and a higher priority for the draft where the system allows one.
 
 ## What lost
 

@@ -85,7 +85,7 @@ class CheckpointPipelineTest {
     }
 
     @Test
-    void laterFoldsAreCompactedWhileTheCompactionOfEarlierOnesStalls() {
+    void laterFoldsAreCompactedWhileTheCompactionOfEarlierOnesStalls() throws InterruptedException {
         append(8 * INTERVAL);
         finishCheckpoints();
         CountDownLatch stalled = new CountDownLatch(1);
@@ -97,18 +97,18 @@ class CheckpointPipelineTest {
             }
         });
         CompletableFuture<Void> compacting = start(ledger::compactDue);
-        while (stalled.getCount() > 0) {
-            LockSupport.parkNanos(1_000_000);
-        }
+        try {
+            stalled.await();
+            append(8 * INTERVAL);
+            finishCheckpoints();
 
-        append(8 * INTERVAL);
-        finishCheckpoints();
-
-        while (table().log().head().peek().files().storedRuns() > 9 && !compacting.isDone()) {
-            LockSupport.parkNanos(1_000_000);
+            while (table().log().head().peek().files().storedRuns() > 9 && !compacting.isDone()) {
+                Thread.sleep(1);
+            }
+            assertThat(compacting).isNotDone();
+        } finally {
+            mayGoOn.complete(null);
         }
-        assertThat(compacting).isNotDone();
-        mayGoOn.complete(null);
         compacting.join();
         assertEveryVersionIsRight();
     }
