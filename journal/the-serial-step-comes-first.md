@@ -69,7 +69,7 @@ The next run, with others' changes too, made 1,779, and the sequencer was the li
 
 The load of `bench backlog` on 80M files, with coordinators of two cores, on a host that stole 15 to 30% of the processor time. One run each, with others' changes too, and answers not checked.
 
-| Build | Before the merges | Terms after the first 25 s | Over 3 s behind | Behind at the end |
+| Build | Before the merges | Takeovers under the load | Over 3 s behind | Behind at the end |
 | --- | --- | --- | --- | --- |
 | before | never caught up with the cold start | 6 | 111 s | 7,911 |
 | after | caught up in 12 s | 1, for the freeze | 75 s | 5,261 |
