@@ -84,7 +84,7 @@ The other changes were not timed by themselves.
 
 - **That cold code made the checks slow.** With the rehearsal they cost what they did without it, once both are scaled by the commits' cost in the same run. Their loops are compiled within the first second.
   What the rehearsal spares is the compiler's own time, about half of it in one pair of noisy runs. Its threads wait for no turn, so they take the core that is kept for plans.
-  Half of the methods that are still compiled during a merge belong to other work.
+  About half of the methods that are still compiled during a merge belong to other work.
 - **That the benchmark's workers were the limit.** They need 15 to 20 core-seconds, half for making statistics up and half for the product's own writer. That is 9 s on three cores, and about one on twenty.
   They now upload each run in one request in place of three, and the report says when they were done.
 

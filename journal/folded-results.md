@@ -31,7 +31,7 @@ The tasks are cut into fixed groups of up to 64. Whoever first creates a group's
 This is the compaction that would have followed, so it adds no work.
 
 - **When.** If the open merges' tasks and the live small runs are more than 448 together, or if a merge has been open for 30 s. A lone merge of 300 quick tasks lands as before, since it should take 6 s.
-  Real merges take minutes, and so most of their results land folded.
+  A merge whose workers write real files takes longer, and its groups are folded as they become whole.
 - **Nothing rests on a fold.** It names its inputs, and counts only if they are the commit's. One that is damaged, lost or late is passed over. Results that repeat a path leave an empty fold, and the commit refuses them.
 - **The order of a commit's adds** is that of its entry. No fold replaces a run afterwards.
 - **No new format.** Release 0.4.0 never looks for these objects, and lands the results as they are. Cleanup goes by the merge's slot, which the folded runs carry.
@@ -48,7 +48,7 @@ One run of `1d6369c4`, in the same setting as above. The load generator stalled 
 | The merges' commits | 12 to 26 s, before their other waits were removed | 20 to 26 s |
 
 A fold took about 5 s, and its coordinator's cores were a quarter idle: it fetched, merged, read back and indexed in turn, for the adds and then for the removes.
-Now two groups go at once, each with its removes beside its adds. Only the merging itself takes turns, since it needs most of the memory for maintenance.
+Now two groups go at once, each with its removes beside its adds. Only the merging itself takes turns, since it needs most of the memory for maintenance. That has run only at a small size, and is not timed.
 
 While a table is crowded, each result is still indexed and fetched by all, though its fold makes that useless. Leaving it out might save 25 core-seconds in three merges,
 but a group whose fold never comes would then land without indexes.
