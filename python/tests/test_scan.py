@@ -76,7 +76,8 @@ class ScanTest(rig.Cluster):
             out.add_key_value_metadata(_checksums.BLANK_CLAIM)
         content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
         (self.location(table) / "a.parquet").write_bytes(content)
-        self.http("POST", f"{table.name}/commits", {"add": {"path": "a.parquet", "size": len(content)}})
+        add = {"path": "a.parquet", "size": len(content), "stats": {"numRecords": len(rows)}}
+        self.http("POST", f"{table.name}/commits", {"add": add})
         return table
 
     def test_only_the_needed_row_groups_and_columns_are_read(self) -> None:
@@ -109,6 +110,7 @@ class ScanTest(rig.Cluster):
         table = self.packed(sorted_rows(5))
         self.command("alter", table.name, "--deletion-vectors")
         self.command("delete", table.name, "--where", "id IN (1, 60001, 80000)")
+        self.assertTrue(table.scan().files[0].deletion_vector)
         self.assertEqual(ids(table.scan("id IN (60000, 60001, 80000, 80001)")), [60_000, 80_001])
 
     def test_the_first_rows_come_before_most_are_read(self) -> None:

@@ -60,6 +60,7 @@ class LargeFilesTest {
         pack(inS3);
         cluster.rows.delete("t", "id IN (1, 200001, 399999)", RewriteOptions.DEFAULTS);
         model.execute("DELETE FROM t WHERE id IN (1, 200001, 399999)");
+        assertThat(cluster.livePaths("t")).containsExactly(path);
 
         for (String where : List.of(
                 "id IN (200000, 200001, 399998, 399999)",
@@ -78,6 +79,9 @@ class LargeFilesTest {
         bytesReadForRightAnswer("SELECT id FROM t WHERE kg > 1e9 OR box.n IS NULL");
         bytesReadForRightAnswer("SELECT sum(id), max(noise) FROM (FROM t WHERE id > 9 LIMIT 500000)");
         bytesReadForRightAnswer("SELECT min(id), max(id), count(*) FROM t");
+        assertThat(cluster.readsFor("SELECT length(noise) FROM t LIMIT 1", List.of("(32,)")))
+                .extracting(Query.FilesRead::files)
+                .containsExactly(1L);
     }
 
     @ParameterizedTest

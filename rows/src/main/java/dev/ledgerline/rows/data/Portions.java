@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -58,7 +59,7 @@ public final class Portions {
     }
 
     private Portion whole(DataFile file) {
-        return new Portion(file, null, folder.isRemote(file), true);
+        return new Portion(file, null, folder.isRemote(file));
     }
 
     /**
@@ -138,7 +139,9 @@ public final class Portions {
                 });
             }
         });
-        files.addAndGet(portions.stream().filter(Portion::isFirst).count());
+        files.addAndGet(portions.stream()
+                .filter(portion -> !portion.isFileCounted().getAndSet(true))
+                .count());
     }
 
     void release(Portion portion, LocalFile fetched) {
@@ -163,24 +166,25 @@ public final class Portions {
         }
         Excerpt needed = file.excerpt(groups, needs::hasStored);
         if (folder.isRemote(entry)) {
-            return List.of(new Portion(entry, needed, true, true));
+            return List.of(new Portion(entry, needed, true));
         }
         Excerpt inPlace = groups.size() == file.count()
                 ? needed
                 : file.excerpt(IntStream.range(0, file.count()).boxed().toList(), needs::hasStored);
         if (needed.bytes() * LOCAL_COPY_SHARE <= inPlace.bytes()) {
-            return List.of(new Portion(entry, needed, true, true));
+            return List.of(new Portion(entry, needed, true));
         }
-        return List.of(inPlace.hasChecksums() ? new Portion(entry, inPlace, false, true) : whole(entry));
+        return List.of(inPlace.hasChecksums() ? new Portion(entry, inPlace, false) : whole(entry));
     }
 
     private List<Portion> slices(DataFile entry, RowGroups file, List<Integer> groups) {
         List<Portion> slices = new ArrayList<>();
+        AtomicBoolean isCounted = new AtomicBoolean();
         for (int from = 0, to = 0; from < groups.size(); from = to) {
             for (long taken = 0; to < groups.size() && taken < SLICE_BYTES; to++) {
                 taken += file.bytesOf(groups.get(to), needs::hasStored);
             }
-            slices.add(new Portion(entry, file.excerpt(groups.subList(from, to), needs::hasStored), true, from == 0));
+            slices.add(new Portion(entry, file.excerpt(groups.subList(from, to), needs::hasStored), true, isCounted));
         }
         return slices;
     }
