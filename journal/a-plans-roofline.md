@@ -24,7 +24,7 @@ So a real plan adds 6 to 9 ms to its looks: MinIO's own millisecond, the calls b
 | --- | --- | --- |
 | The looks | In calm seconds, nearly all plans over 68 ms | [Earlier looks, and the proof beside the slots](one-proof.md#with-tenures) |
 | A merge's busiest two seconds | 20 plans of up to 105 ms. Three to six threads queue for each coordinator's cores, and a follower's proof wakes a dozen threads in turn | Four of those are off the path. Java cannot give a thread the class that would let others pass it at once |
-| The disks' first fill | Plans read from the store for 40 s, and the fill took 66 s, at 135 MB a second on each coordinator | Twice as many indexes are fetched at once. Each moves only 22 MB a second, in requests of 1 MiB. That alone made it 35 and 55 s, far from the half that was expected |
+| The disks' first fill | Plans read from the store for 40 s, and the fill took 66 s, at 135 MB a second on each coordinator | Twice as many indexes are fetched at once. Each moves only 22 MB a second, in requests of 1 MiB. The next run had 35 and 55 s, far from the half that was expected |
 | One late GET under an older version | 3 of 87 took 170 to 210 ms | Small foreground reads are sent twice at once while the hedges' budget is half full. At one a second, in simulated time, their p99 falls from 96 to under 70 ms |
 | Collections, at ten times the rates | A cycle of marking and five pauses each second | [Below](#the-collector) |
 | Sending | In one run, 7 of 1,274 plans of about a megabyte took 24 to 156 ms more to arrive. In the next, none did | Nothing. The times are near multiples of 40 ms, the delay of an acknowledgement. A bare socket showed such waits over loopback with BBR, but too seldom to tell it from the machine's noise |
@@ -64,5 +64,5 @@ Arrays of half a mebibyte got regions to themselves, and began three cycles in f
 
 Only the counts can be trusted, since the machine was overloaded. The two flags were not tried apart.
 
-At full size and ten times the rates, in one run each, a coordinator's marking fell from 0.15 cores to under 0.06, but its pauses took as long in all as before.
+At full size and ten times the rates, in one run each, a coordinator's marking fell from 0.15 cores to 0.06 or less, but its pauses took as long in all as before.
 A sequencer at its most commits keeps 350 MB alive, which is over the threshold. It paused for half as long again as in the run before, at a sixth more commits. Whether the larger regions add to that is not known.
