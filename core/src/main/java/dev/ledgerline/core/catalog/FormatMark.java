@@ -11,7 +11,7 @@ public record FormatMark(Store root) {
     private static final String NAME = Catalog.FOLDER + "_format-5";
 
     public boolean exists() {
-        return root.read(NAME) != null || root.read(Catalog.FOLDER + "_slot-copies") != null;
+        return root.read(NAME) != null;
     }
 
     public void create() {

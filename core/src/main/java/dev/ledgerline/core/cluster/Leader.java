@@ -54,14 +54,11 @@ public final class Leader {
     }
 
     /** Begins a log that nobody else knows of yet. */
-    void create(String key, String id, TableDefinition definition, Features features) {
+    void create(String key, String id, TableDefinition definition) {
         // By the later of two clocks, like a commit.
         long timeMillis = Math.max(table.clock().latestMillis(), table.nowMillis());
         Entry created = new Entry.Created(id, definition, timeMillis, key);
-        List<Entry> entries = features.equals(Features.NONE)
-                ? List.of(created)
-                : List.of(new Entry.FeaturesRequired(features), created);
-        table.sequencer().submit(draft -> draft.exists() ? List.of() : entries);
+        table.sequencer().submit(draft -> draft.exists() ? List.of() : List.of(created));
     }
 
     void seal(Request.Seal seal) {

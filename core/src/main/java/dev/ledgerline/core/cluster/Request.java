@@ -77,10 +77,10 @@ public sealed interface Request {
     }
 
     /** For a log that is being prepared. */
-    record Create(String key, String id, TableDefinition definition, Features features) implements Request {
+    record Create(String key, String id, TableDefinition definition) implements Request {
         @Override
         public Answer answer(Leader leader) {
-            leader.create(key, id, definition, features);
+            leader.create(key, id, definition);
             return Answer.of(0);
         }
     }

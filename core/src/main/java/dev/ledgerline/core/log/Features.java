@@ -33,7 +33,7 @@ public record Features(
 
     /** Those that this release knows. */
     private static final Set<String> KNOWN = Set.of(
-            EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES, "slot-copies");
+            EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES);
 
     public static final Features NONE = new Features(List.of(), List.of());
 

@@ -130,7 +130,7 @@ final class NameChanges {
             }
             OpenTable prepared = tables.prepare(Binding.unpublished(key.name(), placement));
             try {
-                prepared.router().send(new Request.Create(key.hash(), id, definition, Features.NONE));
+                prepared.router().send(new Request.Create(key.hash(), id, definition));
             } catch (LedgerlineException e) {
                 requireDamage(e);
                 // A rival has had the name's folder and was dropped, and somebody has removed it.

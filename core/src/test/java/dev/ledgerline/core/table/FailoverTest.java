@@ -1,5 +1,9 @@
 package dev.ledgerline.core.table;
 
+import java.util.concurrent.CompletableFuture;
+import dev.ledgerline.core.store.Pause;
+import dev.ledgerline.core.runtime.Pending;
+import dev.ledgerline.core.sequence.Proposal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -130,6 +134,28 @@ class FailoverTest {
 
         assertThat(steps).noneMatch(Kind.CREATE.of("/fence"));
         assertThat(sequencer()).isEqualTo(heir.self());
+    }
+
+    @Test
+    void itWaitsForThatSlotAndHoldsLaterWritesBack() {
+        List<String> records = cluster.store.objects().list(Tenures.FOLDER, "", 100);
+        Sequencer term = old.table().log().leadership().sequencer();
+        Proposal upkeep = draft -> List.of(new Entry.RenamesCancelled());
+        List<Pending<Proposal>> later = new ArrayList<>();
+        try (Pause slot = old.store.pauseAt(Kind.CREATE.of("/log/"))) {
+            CompletableFuture<Void> write = CompletableFuture.runAsync(() -> term.submit(upkeep));
+            slot.awaitReached();
+            cluster.clock.onNextSleepOf(Duration.ofMillis(2), () -> {
+                later.add(term.begin(upkeep));
+                slot.resume();
+                write.join();
+            });
+
+            assertThat(old.table().router().handOver()).isTrue();
+        }
+
+        assertThatThrownBy(later.get(0)::finish).isInstanceOf(NotSequencerException.class);
+        assertThat(cluster.store.objects().list(Tenures.FOLDER, "", 100)).isEqualTo(records);
     }
 
     @Test
