@@ -6,7 +6,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.snapshot.Findings;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.plan.Planner;

@@ -9,7 +9,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.log.snapshot.Findings;
 import dev.ledgerline.core.run.RunId;

@@ -32,8 +32,8 @@ public record Features(
     private static final String SPARES = "spares";
 
     /** Those that this release knows. */
-    private static final Set<String> KNOWN = Set.of(
-            EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES);
+    private static final Set<String> KNOWN =
+            Set.of(EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES);
 
     public static final Features NONE = new Features(List.of(), List.of());
 

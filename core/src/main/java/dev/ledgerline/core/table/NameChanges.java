@@ -18,7 +18,6 @@ import dev.ledgerline.core.catalog.Rename;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.replay.HighestVersion;
 import dev.ledgerline.core.log.replay.Listing;
 import dev.ledgerline.core.log.state.TableState;

@@ -1,9 +1,5 @@
 package dev.ledgerline.core.table;
 
-import java.util.concurrent.CompletableFuture;
-import dev.ledgerline.core.store.Pause;
-import dev.ledgerline.core.runtime.Pending;
-import dev.ledgerline.core.sequence.Proposal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,8 +9,11 @@ import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.memory.NoRoomException;
+import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
+import dev.ledgerline.core.sequence.Proposal;
 import dev.ledgerline.core.sequence.Sequencer;
+import dev.ledgerline.core.store.Pause;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -22,6 +21,7 @@ import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -26,7 +26,8 @@ class TenureTest {
                 Stream.generate(owner::newTerm).limit(Tenures.MOST_TERMS + 1).toList();
         long first = terms.get(0).tenure();
 
-        List<Term> ofFirst = terms.stream().filter(term -> term.tenure() == first).toList();
+        List<Term> ofFirst =
+                terms.stream().filter(term -> term.tenure() == first).toList();
         ofFirst.forEach(term -> owner.get(first).revoke(term.id()));
 
         assertThat(ofFirst).hasSize(Tenures.MOST_TERMS);
