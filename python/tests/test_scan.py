@@ -178,6 +178,8 @@ class ScanTest(rig.Cluster):
         self.assertEqual(dataset.filter(few).count_rows(pc.field("id") * 2 > 0), 2)
         self.assertEqual(dataset.to_table({"n": pc.field("id") + 1}, few)["n"].to_pylist(), [1, 2, 3])
         self.assertEqual(ds.Scanner.from_dataset(dataset.filter(few)).count_rows(), 3)
+        ds.write_dataset(dataset.filter(few), self.folder / "written", format="parquet")
+        self.assertEqual(ds.dataset(self.folder / "written").count_rows(), 3)
         self.assertEqual(dataset.join(ds.dataset(pa.table({"id": [7]})), "id", join_type="inner").count_rows(), 1)
 
     def test_a_pickled_scan_keeps_its_version(self) -> None:

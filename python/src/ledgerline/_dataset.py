@@ -35,23 +35,27 @@ class ScanDataset(ds.FileSystemDataset):  # type: ignore[misc]
         filtered._scan_options = {"filter": self._with_own(expression)}
         return filtered
 
-    def scanner(self, columns: Any = None, filter: Any = None, *others: Any, **options: Any) -> Any:
+    def scanner(self, columns: Any = None, *others: Any, **options: Any) -> Any:
+        """DuckDB always names columns. `write_dataset` names none, and takes only Arrow's own scanner."""
+        return (super().scanner if columns is None else self._scanner)(columns, *others, **options)
+
+    def _scanner(self, columns: Any = None, filter: Any = None, *others: Any, **options: Any) -> Any:
         if others or not (columns is None or isinstance(columns, list) and {*columns} <= {*self.schema.names}):
             return super().scanner(columns, filter, *others, **options)
         in_full = functools.partial(super().scanner, columns, filter, **options)
         return _Scanner(self._scan, columns, self._with_own(filter), options.get("batch_size"), in_full)
 
     def to_batches(self, *arguments: Any, **options: Any) -> Iterator[pa.RecordBatch]:
-        return iter(self.scanner(*arguments, **options).to_batches())
+        return iter(self._scanner(*arguments, **options).to_batches())
 
     def to_table(self, *arguments: Any, **options: Any) -> pa.Table:
-        return self.scanner(*arguments, **options).to_table()
+        return self._scanner(*arguments, **options).to_table()
 
     def head(self, num_rows: int, *arguments: Any, **options: Any) -> pa.Table:
-        return self.scanner(*arguments, **options).head(num_rows)
+        return self._scanner(*arguments, **options).head(num_rows)
 
     def count_rows(self, filter: Any = None, *others: Any, **options: Any) -> int:
-        return int(self.scanner([], filter, *others, **options).count_rows())
+        return int(self._scanner([], filter, *others, **options).count_rows())
 
     def _with_own(self, other: ds.Expression | None) -> ds.Expression | None:
         own = self._scan_options.get("filter")
