@@ -102,6 +102,9 @@ Only the last was built. The bound holds once a write is late, so that a burst o
 Its first form (`a761e876`) went by the mean time of a slot. On a starved core that was 500 to 1,200 ms, mostly waiting for the core, so the window grew with the overload and half of the commits were too late. It goes by the quickest now.
 It also let the whole queue in whenever an overload had ended for a moment, so the bound stays for 10 s after one.
 
+The window cannot tell a queue from a sequencer that is slow over each commit. After a freeze, a starved successor took 1.1 s for each, and the floor of 16 left each coordinator 45 commits a second.
+So the floor is 128 until clients give up. That came after the runs below, and is not timed. It should cost more late commits in an overload's first seconds, and does not help once the lane counts as overloaded.
+
 `Ledgerline-Timeout-Ms` goes with a commit to its sequencer, and a write whose client has left is not repeated after a takeover. A request's client and kind are not passed on: turns are taken where it arrives, and a batch holds many.
 
 Every figure is one run on a directory, with 12 columns, on a host that took 15 to 30% of the processor time. Every answer was right.
@@ -111,8 +114,8 @@ Every figure is one run on a directory, with 12 columns, on a host that took 15 
 | before | 2 × 2 | 1,200; not measured | 38 | 3,310 | 7 s |
 | the window's first form, and the [client's changes](client-failover.md#no-probes-between-requests) | 2 × 2 | the same | 386 | 377 | at once |
 | the same, with batches | 2 × 2 | the same | 166; the load generator was up to 6 s late | 1,461 | at once |
-| as now | 3 × 1 | 540; 437 | 153 | 164 | at once |
-| as now, better warmed | 2 × 1 | 770; 290 | 242, and 296 after the first 5 s | 140 | 1 s |
+| the second form | 3 × 1 | 540; 437 | 153 | 164 | at once |
+| the same, better warmed | 2 × 1 | 770; 290 | 242, and 296 after the first 5 s | 140 | 1 s |
 
 **The aim of 90% is missed**: 83% in the last run, and 35% in the one before, where compilers took a third of the processor and the capacity was measured a minute later. Refusing and reading bodies took 3 to 4% there.
 The loss is in the first five seconds, in which the queue fills, clients open connections, and code that has never refused is compiled again. The window and the client's changes were not timed apart.

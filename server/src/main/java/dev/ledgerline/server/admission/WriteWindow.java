@@ -16,6 +16,9 @@ final class WriteWindow {
     /** So many may always be under way. */
     static final int LEAST = 16;
 
+    /** The same while no client gives up. A cold sequencer is slow over each write, however few it has. */
+    static final int LEAST_FOR_PATIENT = 128;
+
     /** A write ought to take this long at most, beside its wait for the slot before its own, and for its own. */
     static final Duration QUEUEING = Duration.ofMillis(300);
 
@@ -85,7 +88,8 @@ final class WriteWindow {
      * @param beginning those that have a place, and have not got as far as {@link #begin}
      */
     boolean holdsBack(int beginning, long nowNanos) {
-        return begun.size() + beginning >= LEAST + finishedLately(nowNanos) && (isStrict(nowNanos) || isLate(nowNanos));
+        double beyondFinished = begun.size() + beginning - finishedLately(nowNanos);
+        return isStrict(nowNanos) ? beyondFinished >= LEAST : beyondFinished >= LEAST_FOR_PATIENT && isLate(nowNanos);
     }
 
     private boolean isStrict(long nowNanos) {

@@ -226,8 +226,8 @@ class LaneTest {
     @Test
     void aBurstOfWritesBeginsWholeButWritesThatAreLateHoldBackNewOnesOfTheirTable() {
         Lane lane = shedding(1000);
-        write(lane, "a", 100);
-        assertThat(writes).hasSize(100);
+        write(lane, "a", 300);
+        assertThat(writes).hasSize(300);
 
         pass(lane, WriteWindow.QUEUEING);
         write(lane, "a", 10);
@@ -235,18 +235,29 @@ class LaneTest {
         lane.reenter(new Fake("a x begun", Duration.ZERO), admit("a x begun"));
         leaveAll();
         assertThat(admitted).containsExactly("a x begun");
-        assertThat(writes).hasSize(101);
+        assertThat(writes).hasSize(301);
 
-        for (int i = 0; i < 100; i++) {
+        for (int i = 0; i < 300; i++) {
             writes.remove().accept(Duration.ZERO);
         }
         assertThat(lane.waiting()).isZero();
     }
 
     @Test
+    void aSequencerThatIsSlowOverEachWriteStillGetsManyFromPatientClients() {
+        Lane lane = shedding(1000);
+        write(lane, "a", 1);
+        pass(lane, Duration.ofSeconds(1));
+
+        write(lane, "a", 200);
+
+        assertThat(writes).hasSize(WriteWindow.LEAST_FOR_PATIENT);
+    }
+
+    @Test
     void soonAfterAnOverloadNotEvenABurstBeginsWhole() {
         Lane lane = shedding(1000);
-        write(lane, "a", WriteWindow.LEAST);
+        write(lane, "a", WriteWindow.LEAST_FOR_PATIENT);
         pass(lane, WriteWindow.QUEUEING);
         write(lane, "a", 1);
         abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);

@@ -132,7 +132,9 @@ class HttpListenerTest {
         Wire first = get("/write");
         Served.await("the first has begun", () -> started.get() == 1);
         Served.await("some are held back", () -> {
-            get("/write");
+            for (int i = 0; i < 10; i++) {
+                get("/write");
+            }
             return admission.commits().waiting() > 0 && admission.commits().running() == 0;
         });
 
