@@ -77,7 +77,7 @@ The load of `bench backlog` on 80M files, with coordinators of two cores, on a h
 **So it still fails there**, where 10 s are allowed. The spiral of takeovers is gone, but the successor made only 70 to 240 commits a second while it also served merges' tasks and compiled its code.
 In a second run, with a profiler, its draft took 3% of its samples, and commits still waited 740 ms for it and 430 for their slot. I take both for waits for a core, but did not measure that.
 A commit then takes twice what the [write window](overload.md) allows, so each coordinator's window shrinks towards its least 16, whatever room the sequencer has. That gives about the 45 a second that each passed on.
-Next to try: a least window of one batch, and a higher priority for the draft where the system allows one.
+The window's floor has since become 128 outside an overload, which is untimed. Next to try is a higher priority for the draft, where the system allows one.
 
 ## What lost
 
