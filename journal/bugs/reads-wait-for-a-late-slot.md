@@ -12,7 +12,7 @@ The probe finds the copy alone, and cannot tell that from an acknowledged slot t
 | Option | |
 | --- | --- |
 | The sequencer passes over copies of its own slots in flight | Wrong. A process that cannot write may have served that copy in its slot's place, and the sequencer's read would be older |
-| A reader lets the copy stand in at once, and stores the slot in the background | Not built. A full store is read that way already. But a repeat would then be answered while only the copy is stored, so it must first wait for that PUT. And the simulation's referee counts only stored slots as part of the log |
+| A reader lets the copy stand in at once, and stores the slot in the background | Not built. A full store is read that way already. But a repeat would then be answered while only the copy is stored, so it must first wait for that PUT. So must a root, behind which a successor would not miss the slot. And the simulation's referee counts only stored slots as part of the log |
 
 **Test** `SlotCopiesTest.aReadNeedsNoWriteWhileASlotIsLaterThanItsCopy` is expected to fail.
 
