@@ -29,6 +29,11 @@ class JoinKeysTest extends OnSpark {
                 "INSERT INTO ledger.wanted SELECT /*+ COALESCE(1) */ * FROM VALUES (13, 'c13'), (26, 'c26'), (NULL, NULL)");
         Path file = Files.writeString(FOLDER.resolve("wanted.csv"), "13\n26\n");
         spark.read().schema("id BIGINT").csv(file.toString()).createOrReplaceTempView("wanted_file");
+        Path events = Files.writeString(FOLDER.resolve("wanted.json"), "{\"id\":13}\n{\"id\":26}\n");
+        spark.read()
+                .option("singleVariantColumn", "event")
+                .json(events.toString())
+                .createOrReplaceTempView("wanted_events");
         List<String> needed = paths("holed", "id IN (13, 26)");
         for (String path : paths("holed", "TRUE")) {
             if (!needed.contains(path)) {
@@ -68,6 +73,11 @@ class JoinKeysTest extends OnSpark {
                 "SELECT count(noise) FROM %s JOIN (SELECT id FROM ledger.wanted WHERE code > 'x' OR id %% 50 = 7) USING (id)",
                 "SELECT n FROM (SELECT id, rank() OVER (ORDER BY id) AS n FROM %s) JOIN VALUES (13) AS v(id) USING (id)",
                 "WITH e AS (SELECT * FROM %s) SELECT count(noise) FROM (SELECT noise FROM e JOIN wanted_file USING (id) UNION ALL SELECT noise FROM e)",
+                "SELECT noise FROM %s JOIN wanted_events ON id = variant_get(event, '$.id', 'bigint')",
+                "SELECT noise FROM %s JOIN VALUES ('C13') AS v(k) ON code = k COLLATE UTF8_LCASE",
+                "SELECT count(noise) FROM %s e LEFT JOIN wanted_file w ON e.id = w.id AND w.id > 20 JOIN range(30) r ON r.id = e.id",
+                "SELECT count(noise) FROM (SELECT * FROM %s ORDER BY id DESC LIMIT 3980) JOIN wanted_file USING (id)",
+                "SELECT count(noise) FROM %s JOIN range(70000) USING (id)",
                 "SELECT a.noise FROM %1$s a JOIN %1$s b USING (id) WHERE b.code = 'c9'"
             })
     void noOtherJoinLosesARow(String query) {

@@ -20,6 +20,7 @@ import org.apache.spark.sql.catalyst.expressions.InSet;
 import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.RowOrdering;
 import org.apache.spark.sql.catalyst.optimizer.ConvertToLocalRelation;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.JoinType;
@@ -160,8 +161,7 @@ public final class JoinKeys extends Rule<LogicalPlan> {
     private static LogicalPlan withComparison(LogicalPlan plan, AttributeSet used) {
         LogicalPlan leaf = plan instanceof Filter filter ? filter.child() : plan;
         if (leaf.children().isEmpty()) {
-            Option<Attribute> column =
-                    leaf.output().find(each -> used.contains(each) && each.dataType() instanceof AtomicType);
+            Option<Attribute> column = leaf.output().find(each -> used.contains(each) && isComparable(each));
             if (column.isEmpty()) {
                 return plan;
             }
@@ -172,6 +172,11 @@ public final class JoinKeys extends Rule<LogicalPlan> {
         List<LogicalPlan> children = new ArrayList<>(Trees.list(plan.children()));
         children.set(0, withComparison(children.get(0), usedBelow));
         return plan.withNewChildren(Trees.seq(children));
+    }
+
+    /** A variant is atomic, but has no equality. */
+    private static boolean isComparable(Attribute column) {
+        return column.dataType() instanceof AtomicType && RowOrdering.isOrderable(column.dataType());
     }
 
     /** Changes the table whose key column this is. Empty if there is none, or if its rows affect others on their way up. */
