@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 class AddressesTest {
     private static final int TICKS_TO_SILENCE = Addresses.TICKS_TO_DOUBT + Addresses.LEAST_TICKS_OF_DOUBT;
 
-    private final InetAddress first = InetAddress.getByName("127.0.0.1");
-    private final InetAddress second = InetAddress.getByName("127.0.0.2");
+    private final InetAddress first = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    private final InetAddress second = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
     private final List<InetAddress> probed = new ArrayList<>();
     private final List<InetAddress> answering = new ArrayList<>();
     private final Addresses addresses = new Addresses(this::probe);

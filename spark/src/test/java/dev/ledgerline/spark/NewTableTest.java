@@ -95,13 +95,13 @@ class NewTableTest extends OnSpark {
 
     @Test
     void itIsDroppedAfterAFailureOnlyIfTheLogHasNoCommitForIt() throws Exception {
-        Staged failed = stage("spared");
-        product.output("append", "spared", ten());
+        Staged failed = stage("outlived");
+        product.output("append", "outlived", ten());
 
         // The drop itself holds the condition, so no commit can come between a look and the drop.
-        assertThatThrownBy(() -> client.table("spared").dropAt(0)).hasMessageContaining("is at version 1");
+        assertThatThrownBy(() -> client.table("outlived").dropAt(0)).hasMessageContaining("is at version 1");
         failed.abortStagedChanges();
-        assertThat(number("SELECT sum(id) FROM ledger.spared")).isEqualTo(10);
+        assertThat(number("SELECT sum(id) FROM ledger.outlived")).isEqualTo(10);
 
         stage("unused").abortStagedChanges();
         assertThat(client.tables()).doesNotContain("unused");

@@ -86,7 +86,7 @@ class TableListingTest {
                 try (Cluster copy = cluster.fork()) {
                     Node node = copy.startRemote("");
                     node.store.crashAt(steps, StoreStep::isWrite);
-                    catchThrowable(() -> change.accept(node));
+                    var unused = catchThrowable(() -> change.accept(node));
                     hasDied = node.store.hasCrashed();
 
                     assertThat(copy.startRemote("").ledger.tables())

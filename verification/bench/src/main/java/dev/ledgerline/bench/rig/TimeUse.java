@@ -83,7 +83,7 @@ public final class TimeUse implements AutoCloseable {
         Lines.print(
                 out,
                 "%-14s %9s %7s %7s %7s %7s %7s %7s  %s",
-                "% of the cores",
+                "cores, in %",
                 "computing",
                 "kernel",
                 "network",
