@@ -69,13 +69,17 @@ public final class TermProof {
                 Question.HAS_SLOT,
                 Question.HAS_SLOT_BEFORE,
                 Question.HAS_OWN_FENCE,
-                Question.HAS_NO_LATER_FENCE,
                 Question.HAS_NO_LATER_RECORD),
-        /** Begins once the slot is durable. */
-        AFTER_WRITE(Haste.URGENT, Question.HAS_TENURE, Question.HAS_MARKER, Question.HAS_NO_END),
+        /** Begins once the slot is durable. The next fence tells of a takeover whose record the store has lost meanwhile. */
+        AFTER_WRITE(
+                Haste.URGENT,
+                Question.HAS_TENURE,
+                Question.HAS_MARKER,
+                Question.HAS_NO_END,
+                Question.HAS_NO_LATER_FENCE),
         /**
          * The same where the checks beside the write may not do. A term's first copy is all that shows the loss of its fence.
-         * And during a long write, the store may have lost the record that ended the term.
+         * And what was seen at the start of a long write says little of its end.
          */
         AFTER_DOUBTFUL_WRITE(
                 Haste.URGENT,

@@ -56,6 +56,14 @@ class HeldWritesTest {
     }
 
     @Test
+    void alsoIfTheWriteIsShort() {
+        bench.run(() -> assertNotAcknowledgedAsLost(begin(), SHORT, () -> {
+            TableFixture.takeOver(command());
+            objects.delete(records());
+        }));
+    }
+
+    @Test
     void soDoesTheDropOfATableWhoseFolderWasRemoved() {
         bench.run(() -> assertThat(commitAround(begin(), SHORT, () -> {
                     objects.delete(objects.list(TableFixture.logFolder(objects), "", 1000));

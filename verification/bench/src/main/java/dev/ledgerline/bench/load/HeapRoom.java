@@ -16,6 +16,7 @@ public final class HeapRoom {
     private HeapRoom() {}
 
     /** The launcher has the collector keep what it has once taken. */
+    @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from leaving the allocation out.
     public static void makeFor(Session session) {
         LoadSettings load = session.settings();
         long files = load.merges() * load.mergeFilesIn(session.model().spec());
