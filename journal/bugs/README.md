@@ -76,6 +76,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
+- [DuckDB filters a dataset's floats by Arrow's rules](duckdb-filters-floats-by-arrows-rules.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
 - [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
 - [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)

@@ -1,5 +1,7 @@
 """What scans read, and how they reach other libraries."""
 
+import itertools
+import math
 import operator
 import pickle
 import random
@@ -27,6 +29,14 @@ IDS = pa.schema([("id", pa.int64())])
 GROUP_ROWS = 20_000
 GROUP_BYTES = 3 * 8 * GROUP_ROWS
 COMPARISONS = [operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge]
+FLOATS = pa.table({"id": range(8), "x": [math.nan, 1, -math.nan, -0.0, 0.0, None, 2, math.inf]})
+# DuckDB hands each of these to Arrow as a filter, under which other rows pass.
+FLOAT_CLAUSES = [
+    "WHERE x > 1",
+    "WHERE x IN (0, 7)",
+    "WHERE x <= 'nan'",
+    "JOIN (SELECT x FROM own WHERE id IN (0, 4)) USING (x)",
+]
 
 
 def sorted_rows(groups: int) -> pa.Table:
@@ -49,6 +59,14 @@ def random_filter(draw: random.Random, column: Callable[[str], Any], value: Call
 
 def ids(scan: ledgerline.Scan) -> list[int]:
     return sorted(scan.to_table()["id"].to_pylist())
+
+
+def answers(source: object, **settings: str) -> list[Any]:
+    """DuckDB's ids for each of FLOAT_CLAUSES, in the source, or else in its own copy of FLOATS."""
+    with duckdb.connect(config={"autoinstall_known_extensions": False, **settings}) as engine:
+        engine.from_arrow(FLOATS).create("own")
+        engine.register("sample", engine.table("own") if source is None else source)
+        return [engine.sql(f"SELECT id FROM sample {clause} ORDER BY id").fetchall() for clause in FLOAT_CLAUSES]
 
 
 class ScanTest(rig.Cluster):
@@ -165,6 +183,34 @@ class ScanTest(rig.Cluster):
             wanted = random_filter(draw, pc.field, lambda values: values[0])
             found = scan.to_dataset().to_table(["id"], wanted)["id"]
             self.assertEqual(sorted(found.to_pylist()), EVERY_TYPE.filter(wanted)["id"].to_pylist(), wanted)
+
+    def floats(self) -> ledgerline.Scan:
+        table = self.new_table(FLOATS.schema)
+        for start in range(0, len(FLOATS), 2):
+            table.append(FLOATS[start : start + 2])
+        return table.scan()
+
+    def test_pruning_keeps_the_nan_and_zeros_that_a_library_keeps(self) -> None:
+        scan = self.floats()
+        for compare, value in itertools.product(COMPARISONS, [1.0, 0.0, -0.0, math.inf, math.nan]):
+            for wanted in (compare(pl.col("x"), value), ~compare(pl.col("x"), value)):
+                found = scan.to_polars().filter(wanted).collect()["id"]
+                self.assertEqual(sorted(found), pl.DataFrame(FLOATS).filter(wanted)["id"].to_list(), wanted)
+            for wanted in (compare(pc.field("x"), value), ~compare(pc.field("x"), value)):
+                found = scan.to_dataset().to_table(["id"], wanted)["id"]
+                self.assertEqual(sorted(found.to_pylist()), FLOATS.filter(wanted)["id"].to_pylist(), wanted)
+
+    def test_duckdb_filters_floats_as_on_its_own_tables(self) -> None:
+        """Expected to fail: journal/bugs/duckdb-filters-floats-by-arrows-rules.md."""
+        dataset = self.floats().to_dataset()
+        self.assertEqual(answers(dataset), answers(FLOATS), "Plain Arrow must err in the same way.")
+        with self.assertRaises(AssertionError, msg="The known bug no longer shows. Remove it from the known issues."):
+            self.assertEqual(answers(dataset), answers(None))
+        self.skipTest("Failed as expected, for the known bug duckdb-filters-floats-by-arrows-rules")
+
+    def test_duckdb_filters_floats_rightly_if_it_keeps_its_filters(self) -> None:
+        found = answers(self.floats().to_dataset(), disabled_optimizers="filter_pushdown,join_filter_pushdown")
+        self.assertEqual(found, answers(None))
 
     def test_steps_that_cannot_prune_keep_their_meaning(self) -> None:
         table = self.packed(sorted_rows(2))
