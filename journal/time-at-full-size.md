@@ -51,3 +51,42 @@ All clients of a process now share those threads. The next run, which is the rig
 That run also held writes back before parsing and sent fewer probes, and the first had a profiler attached, which may have caused a takeover. So the share of each change is not known, nor which lock of the JVM the threads met at.
 
 60M files at ten times the rates do not fit in 64 GiB with the store and three disks in memory.
+
+A second limit of the generator showed once 300 tasks were read within a second. It then stood still for 2 to 8 s, and plans were charged for that. The first guess was the profiler, and wrong.
+The kernel's stacks showed dozens of its threads in `shmem_fallocate`: the collector was growing the heap, and fresh memory is slow on a virtual machine. Growing it beforehand with small arrays did not help, since a run's bytes need larger pages. Arrays of 1 MiB did.
+
+## Ten times the rates
+
+```sh
+./ledgerline bench job --profile distant --files 60M --columns 12 --spill-cap 12GiB --keep /dev/shm/t --scratch /dev/shm \
+    --warm-up 75s --duration 60s --commit-rate 500 --plan-rate 200 --writers 3000 --merges 3
+```
+
+Three runs of each commit, in turn, on 32 cores and 128 GiB. Both had the newer load generator and client, by `--launcher`. Times are in milliseconds unless marked.
+
+| Run | Commit | Small plans, worst class, p99 | Commits: p50; p99 | Merges, s | Their commits, s | Terms | Peak MiB | Waited for the host, s | Answers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `78b2bc69` | 10,879 | 34,865; 68,878 | none was confirmed | | 3 | 983 | 551 | 39 missing |
+| 2 | `48bf3e1f` | 453 | 148; 502 | 48 to 55 | 14 to 23 | 1 | 959 | 277 | right |
+| 3 | `78b2bc69` | | | | | | | 847 | the generator ran out of open files |
+| 4 | `48bf3e1f` | 346 | 146; 405 | 50 to 58 | 9 to 17 | 1 | 965 | 371 | right |
+| 5 | `78b2bc69` | 5,726 | 138; 8,905 | 51 to 62 | 9 to 19 | 2 | 974 | 42 | right |
+| 6 | `48bf3e1f` | 877 | 139; 559 | 47 to 58 | 7 to 20 | 1 | 949 | 251 | right |
+| | Target | 150 | 400 | 30 | | 1 | 1,024 | | |
+
+- The collapse is gone, and no request of the two classes that were printed was refused. Before the merges, the p99 was 104 to 125 for plans of some minutes and 188 to 287 for commits.
+- **The targets are missed, during the merges.** The coordinators' cores then computed 40 to 64% of the time and ran the kernel 14 to 20, and were idle 15 to 31. Five to eleven threads queued for them on average.
+- The merges are five to six times their limit. Their tasks end after 34 to 41 s, and the commits then wait for their folds and for the store.
+- Run 5 flatters the old commit's merges. Its slow requests came before them, from the cold start, and its p99 of commits during them was 284. That is better than the new build's 433 to 626, though on a quieter host.
+
+**A kill during the merges still leaves a backlog** (`fa8a1cc0`, 40M files, one run, with 6 to 10% of the cores taken by the host). Commits paused for 1.8 s, and then had a median of 2 to 4 s and a p99 of 20 s until the load ended, 42 s later.
+Plans had a p99 of 1.3 s. There was one takeover, and every answer was right. The new sequencer was 9% idle, and took about as many commits as came, so what the pause had left was never worked off.
+
+## A failover at the usual rates
+
+`fa8a1cc0`, 60M files, one run each, three seconds into the merge. The host took up to 11% of the cores in the first and 20% in the second. Every answer was right.
+
+| The sequencer is | Pause of commits | Slowest commit | Slowest plan | The merge |
+| --- | --- | --- | --- | --- |
+| killed | 0.9 s | 1.3 s | 0.9 s | 12.2 s |
+| frozen | 1.25 s | 2.1 s | 1.8 s | 16.0 s |

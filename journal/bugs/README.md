@@ -71,6 +71,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
 - [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
+- [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
