@@ -102,7 +102,7 @@ class BenchCommandTest {
 
         assertThat(report)
                 .contains("Small plans, worst class", "Merge of", "Peak RSS", "Terms begun: 1", "answers are right");
-        assertThat(report).contains("Tasks of merge 0, done after: half", "During the merges");
+        assertThat(report).contains("Tasks of merge 0 (half, 90%, all): read after", "During the merges");
         assertThat(report).containsPattern("slowest 1% went.*\\R.* proof .* write +processor +send +rest");
         assertThat(Files.readString(folder.resolve("run/latency.csv"))).contains(",commit,");
         Path history = folder.resolve("run/history.jsonl");
