@@ -55,6 +55,35 @@ That run also held writes back before parsing and sent fewer probes, and the fir
 A second limit of the generator showed once 300 tasks were read within a second. It then stood still for 2 to 8 s, and plans were charged for that. The first guess was the profiler, and wrong.
 The kernel's stacks showed dozens of its threads in `shmem_fallocate`: the collector was growing the heap, and fresh memory is slow on a virtual machine. Growing it beforehand with small arrays did not help, since a run's bytes need larger pages. Arrays of 1 MiB did.
 
+## After it
+
+The usual rates at 60M files, for 70 s after a warm-up of 90, on 32 cores and 128 GiB with a quiet host. Three runs of each commit, in turn, under one load generator. Every answer was right.
+Each cell has the runs in their order. The changes are timed together here, and few of them have been timed alone.
+
+| | `3f34d537` | `fa8a1cc0` | Times the limit |
+| --- | --- | --- | --- |
+| Small plans, worst class, p99 | 73, 77, 78 | 87, 65, 74 | 1.2 to 1.6 |
+| …of some minutes, p50 | 41, 42, 42 | 39, 38, 38 | 1.2 |
+| …their p99 before the merge; during it | 66, 65, 71; 90, 83, 100 | 60, 55, 61; 86, 107, 106 | |
+| …a needle's mean: proof; processor | 36.5; 3.4 | 35; 2.5 | |
+| Commits, p50 | 134, 135, 134 | 91, 92, 90 | 1.1 |
+| …p99 | 232, 216, 218 | 152, 147, 150 | 1.2 |
+| …the mean's write; processor | 131; 3.1 | 86; 2.5 | |
+| Older version, p99 | 116, 151, 107 | 126, 97, 84 | |
+| Merge, s | 9.4, 9.4, 8.7 | 6.1, 5.6, 5.8 | 2.8 to 3 |
+| …planned after | 0.9, 1.0, 0.8 | 0.9, 1.0, 0.8, of which the store 0.5 to 0.7 | |
+| …tasks read: half; 90%; all (the middle run) | 2.1; 2.8; 3.1 | 1.4; 1.5; 1.6 | |
+| …written by the workers | 2.4; 3.0; 3.2 | 2.3; 3.0; 3.8 | |
+| …done | 4.8; 5.9; 6.2 | 3.3; 4.1; 4.8 | |
+| …a task's mean: queue; worker; store | 2.8; 0.3; 0.37 | 0.6; 0.95; 0.31 | |
+| …its commit | 2.6, 3.2, 2.6 | 0.9, 0.8, 0.9 | |
+| Cores before the merge, idle % | 76 to 90 | 82 to 93 | |
+| Cores during it, %: computing; kernel; idle | 42 to 67; 7 to 28; 15 to 44 | 42 to 67; 8 to 34; 12 to 43 | |
+| Reads of the store a second; writes and listings | 1,320; 197 | 605; 243 | |
+
+**The headline has not moved.** Calm plans are 6 to 10 ms quicker at the p99, but those during the merge are no quicker, and probably slower: it now does its work in less time, and four to nine threads queue for each coordinator's cores.
+So the next step for plans is to keep a core free for them during a merge. For the merge it is the plan's wait for the store, and the workers' second, which is the benchmark's own.
+
 ## Ten times the rates
 
 ```sh
