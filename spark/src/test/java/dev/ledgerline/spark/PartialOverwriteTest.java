@@ -83,13 +83,13 @@ class PartialOverwriteTest extends OnSpark {
 
     @Test
     void twoFirstLoadsOfOnePartitionConflict() throws Exception {
-        create("twice", "");
-        QueryExecution late = analyzed("INSERT OVERWRITE ledger.twice VALUES (4, 3)");
+        create("partial_twice", "");
+        QueryExecution late = analyzed("INSERT OVERWRITE ledger.partial_twice VALUES (4, 3)");
 
-        sql("INSERT OVERWRITE ledger.twice VALUES (4, 3)");
+        sql("INSERT OVERWRITE ledger.partial_twice VALUES (4, 3)");
 
         assertThatThrownBy(late::assertCommandExecuted).hasStackTraceContaining("is out of date");
-        assertThat(ids("twice")).containsExactly(1, 2, 3, 4);
+        assertThat(ids("partial_twice")).containsExactly(1, 2, 3, 4);
     }
 
     @Test
@@ -108,14 +108,17 @@ class PartialOverwriteTest extends OnSpark {
     void morePartitionsThanAConditionCanNameAreReplacedExactly() throws Exception {
         String rows = " SELECT %s, id %% 2, concat(repeat('x', 40), id) FROM range(120)";
         sql(
-                "CREATE TABLE ledger.wide (id BIGINT, odd BIGINT, p STRING) PARTITIONED BY (odd, p)",
-                "INSERT INTO ledger.wide" + rows.formatted("id") + " UNION ALL SELECT 500, 0, 'y'");
-        QueryExecution waiting = analyzed("INSERT OVERWRITE ledger.wide" + rows.formatted("-1") + " WHERE id % 10 > 0");
+                "CREATE TABLE ledger.partial_wide (id BIGINT, odd BIGINT, p STRING) PARTITIONED BY (odd, p)",
+                "INSERT INTO ledger.partial_wide" + rows.formatted("id") + " UNION ALL SELECT 500, 0, 'y'");
+        QueryExecution waiting =
+                analyzed("INSERT OVERWRITE ledger.partial_wide" + rows.formatted("-1") + " WHERE id % 10 > 0");
 
-        product.output("update", "wide", "--set", "id = 501", "--where", "p = 'y'");
+        product.output("update", "partial_wide", "--set", "id = 501", "--where", "p = 'y'");
         waiting.assertCommandExecuted();
 
-        assertThat(rows("SELECT count(*) n, count_if(id < 0) new, sum(id) FILTER (WHERE id > 0) old FROM ledger.wide"))
+        assertThat(
+                        rows(
+                                "SELECT count(*) n, count_if(id < 0) new, sum(id) FILTER (WHERE id > 0) old FROM ledger.partial_wide"))
                 .containsExactly("{\"n\":121,\"new\":108,\"old\":1161}");
     }
 
