@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyColumns likewise
  * @param changeColumns comes first, so all else uses the new names
  * @param tags the versions to name and keep, and with a null the tags to drop
+ * @param comments by column or field, those to set, and with a null those to remove. The table's own is a property
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TableChange(
@@ -29,7 +30,8 @@ public record TableChange(
         @Nullable List<String> indexColumns,
         @Nullable List<String> keyColumns,
         @Nullable ColumnChanges changeColumns,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable Long> tags) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable Long> tags,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, @Nullable String> comments) {
 
     public TableChange(
             @Nullable List<Field> addColumns,
@@ -38,7 +40,8 @@ public record TableChange(
             @Nullable List<String> indexColumns,
             @Nullable List<String> keyColumns,
             @Nullable ColumnChanges changeColumns,
-            @Nullable Map<String, @Nullable Long> tags) {
+            @Nullable Map<String, @Nullable Long> tags,
+            @Nullable Map<String, @Nullable String> comments) {
         if (addColumns != null && addColumns.stream().anyMatch(Objects::isNull)) {
             throw LedgerlineException.badRequest("Every column needs a name and a type.");
         }
@@ -50,6 +53,18 @@ public record TableChange(
         this.changeColumns = changeColumns == null || changeColumns.changesNothing() ? null : changeColumns;
         this.tags = tags == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(tags));
         this.tags.keySet().forEach(At::requireTag);
+        this.comments = comments == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(comments));
+    }
+
+    public TableChange(
+            @Nullable List<Field> addColumns,
+            @Nullable Duration retention,
+            @Nullable Map<String, @Nullable String> properties,
+            @Nullable List<String> indexColumns,
+            @Nullable List<String> keyColumns,
+            @Nullable ColumnChanges changeColumns,
+            @Nullable Map<String, @Nullable Long> tags) {
+        this(addColumns, retention, properties, indexColumns, keyColumns, changeColumns, tags, null);
     }
 
     public TableChange(
@@ -84,6 +99,10 @@ public record TableChange(
         return new TableChange(null, null, null, null, null, changes, null);
     }
 
+    public static TableChange ofComment(String column, String comment) {
+        return new TableChange(null, null, null, null, null, null, null, Map.of(column, comment));
+    }
+
     /** Tags a version or, without one, drops the tag. */
     public static TableChange ofTag(String name, @Nullable Long version) {
         Map<String, @Nullable Long> tags = new TreeMap<>();
@@ -98,7 +117,8 @@ public record TableChange(
                 && indexColumns == null
                 && keyColumns == null
                 && changeColumns == null
-                && tags.isEmpty();
+                && tags.isEmpty()
+                && comments.isEmpty();
     }
 
     private static @Nullable List<String> names(String setting, @Nullable List<String> given) {

@@ -3,6 +3,7 @@ package dev.ledgerline.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.Lease;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Namespaces;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.transport.Request;
@@ -54,6 +55,13 @@ public final class LedgerlineClient implements AutoCloseable {
 
     public List<String> tables() {
         return namesIn(Request.read("GET", "/v1/tables"));
+    }
+
+    /** The full names in one {@linkplain Namespaces namespace}. */
+    public List<String> tables(String namespace) {
+        return tables().stream()
+                .filter(table -> Namespaces.holds(namespace, table))
+                .toList();
     }
 
     /** The tables that have this name in any letter case. No other table's trouble holds it up. */

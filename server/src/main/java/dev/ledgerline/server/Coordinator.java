@@ -99,7 +99,7 @@ public final class Coordinator implements AutoCloseable {
         watch = own(new VersionWatch(ledger, admission.reads()));
 
         Vitals vitals = new Vitals(resources, admission, listener::connections);
-        Monitor monitor = new Monitor(requests, vitals, ledger, statements, url, ledger.location());
+        Monitor monitor = new Monitor(requests, vitals, ledger, statements, peers::authorized, url, ledger.location());
         routes = Stream.of(
                         Api.routes(ledger, resources, admission, watch, samples, statements),
                         standing.routes(),

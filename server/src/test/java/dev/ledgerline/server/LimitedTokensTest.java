@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
+import dev.ledgerline.server.http.Site;
 import dev.ledgerline.server.security.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,8 @@ class LimitedTokensTest {
     private static final String ADMIN = "Authorization: Bearer the-token-of-an-admin";
     private static final String WRITER = "Authorization: Bearer the-token-of-a-writer";
     private static final String INGEST = "Authorization: Bearer the-token-of-an-ingest";
+    private static final String TEAM_LINE = "admin the-token-of-finance tables=finance.*\n";
+    private static final String TEAM = "Authorization: Bearer the-token-of-finance";
     private static final String UNNAMED = "Authorization: Bearer the-token-without-a-name";
 
     @TempDir
@@ -51,6 +55,83 @@ class LimitedTokensTest {
             served.get("/iceberg/v1/namespaces/default/tables/eu_west@0", WRITER)
                     .expect(200);
         }
+    }
+
+    @Test
+    void aLimitedAdminRunsItsTablesAlsoThroughAFollower() throws IOException {
+        // It comes first, where the coordinators look for the token that they show each other.
+        Files.writeString(folder.resolve("tokens"), TEAM_LINE + TOKENS);
+        try (Served sequencer = serve();
+                Served follower = serve()) {
+            String table = sequencer.create("finance.invoices", TEAM);
+            sequencer.commit(table, adds(0, 2), TEAM);
+            follower.send("PATCH " + table, "{\"tags\":{\"close\":1},\"comments\":{\"day\":\"Due\"}}", TEAM)
+                    .expect(200);
+            follower.commit(table, remove(path(0)), TEAM);
+            follower.send("POST " + table + "/restore", "{\"version\":1}", TEAM).expect(200);
+            follower.send("POST " + table + "/vacuum", "", TEAM).expect(200);
+            assertThat(follower.get("/iceberg/v1/namespaces/finance/tables/invoices", TEAM)
+                            .body())
+                    .contains("\"doc\":\"Due\"");
+
+            follower.send("POST " + table + "/rename", "{\"to\":\"hr.invoices\"}", TEAM)
+                    .expect(403);
+            follower.send("POST " + table + "/rename", "{\"to\":\"finance.bills\"}", TEAM)
+                    .expect(204);
+            follower.send("DELETE /v1/tables/finance.bills", "", TEAM).expect(204);
+        }
+    }
+
+    @Test
+    void aLimitedAdminGetsTheSameAnswersWhetherOrNotAnotherTableExists() throws IOException {
+        Files.writeString(folder.resolve("tokens"), TOKENS + TEAM_LINE);
+        try (Served served = serve()) {
+            List<String> before = answersAboutSalaries(served);
+            served.commit(served.create("hr.salaries", ADMIN), adds(0, 1), ADMIN);
+            Served.await(
+                    "it counts as busy",
+                    () -> served.get("/status/activity", ADMIN).body().contains("salaries"));
+
+            assertThat(answersAboutSalaries(served)).isEqualTo(before);
+        }
+    }
+
+    private static List<String> answersAboutSalaries(Served served) {
+        return served.coordinator().routes().stream()
+                .filter(route -> route.role() != Role.ANYONE && !route.name().equals("members"))
+                .map(route -> {
+                    String path = route.path()
+                            .replace("{namespace}/tables/{table}", "hr/tables/salaries")
+                            .replace("{namespace}", "hr")
+                            .replace("{table}", "hr.salaries")
+                            .replaceAll("\\{\\w+}", "0");
+                    Reply reply = served.send(route.method() + " " + path, "", TEAM);
+                    assertThat(route.servesAnyTable() || reply.status() == 403)
+                            .as(path)
+                            .isTrue();
+                    return reply.status() + " " + (route.name().equals("icebergConfig") ? "" : reply.body());
+                })
+                .toList();
+    }
+
+    @Test
+    void aLimitedAdminIsNoCoordinatorAndReachesNoOtherFolder() throws IOException {
+        Files.writeString(folder.resolve("tokens"), TOKENS + TEAM_LINE);
+        try (Served served = serve()) {
+            served.create("finance.own", TEAM);
+            for (Route route : served.coordinator().routes()) {
+                if (route.path().startsWith(Site.INTERNAL) && route.role() != Role.ANYONE) {
+                    String path = route.path().replace("{table}", "finance.own");
+                    served.send(route.method() + " " + path, "", TEAM).expect(403);
+                }
+            }
+            served.get("/v1/tables", TEAM + " a-second-word").expect(401);
+            String rooted = Served.DEFINITION.replaceFirst("\\{", "{\"root\":\"/store/hr.salaries\",");
+            assertThat(served.send("PUT /v1/tables/finance.peek", rooted, TEAM).problem(403, "forbidden"))
+                    .contains("root");
+        }
+        Path alone = Files.writeString(folder.resolve("alone"), TEAM_LINE);
+        assertThatThrownBy(() -> new Tokens(alone)).hasMessageContaining("no admin token for all tables");
     }
 
     @Test
@@ -129,7 +210,7 @@ class LimitedTokensTest {
                 "read a-secret-of-some-length tables=a, b",
                 "read a-secret-of-some-length tables=*a",
                 "read a-secret-of-some-length tables=a tables=b",
-                "admin a-secret-of-some-length tables=a",
+                "admin a-secret-of-some-length tables=*",
                 "read the-token-of-a-writer"
             })
     void aLimitThatIsNotUnderstoodIsRefused(String line) throws IOException {

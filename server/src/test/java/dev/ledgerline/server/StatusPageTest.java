@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,56 @@ class StatusPageTest {
             browser.findElement(By.id("token")).sendKeys("token-that-may-read", Keys.ENTER);
             await("the table shows", () -> text("tables").contains("guarded"));
             assertThat(browser.getCurrentUrl()).doesNotContain("token");
+        }
+    }
+
+    @Test
+    void amongTwoThousandTablesTheBusiestLeadAndAnyCanBeFoundWhicheverCoordinatorServesThem() {
+        try (Served shown = new Served(folder);
+                Served other = new Served(folder)) {
+            IntStream.range(0, 2_000).parallel().forEach(n -> other.create("team%02d.t%04d".formatted(n % 50, n)));
+            String comment = "<img src=x> by the hour";
+            other.send("PATCH /v1/tables/team34.t1234", "{\"properties\":{\"comment\":\"" + comment + "\"}}")
+                    .expect(200);
+            browser.get(shown.url());
+            await("the list is cut", () -> text("tables").contains("and 1,975 more"));
+
+            AtomicInteger files = new AtomicInteger();
+            await("the other coordinator's commits and worker show", () -> {
+                other.commit("/v1/tables/team49.t1999", adds(files.get(), files.incrementAndGet()));
+                other.send("POST /v1/statements?worker=pid7-a&full=true", "").expect(204);
+                return text("tables").startsWith("team49.t1999")
+                        && text("figures").matches("Commits a second[1-9][.0-9]*at 2 of 2 coordinators.*")
+                        && text("workers").contains("pid7-a127.0.0.1");
+            });
+            await("all rows are filled", () -> !text("tables").contains("…"));
+            assertThat(text("tables")).doesNotContain("No answer");
+
+            browser.findElement(By.id("search")).sendKeys("T123 team34");
+            await("the table is found", () -> text("tables").contains(comment));
+            assertThat(count("#tables tr")).isOne();
+            assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+        }
+    }
+
+    @Test
+    void aLimitedTokenSeesOnlyItsTables() throws IOException {
+        Path tokens = Files.writeString(
+                folder.resolve("tokens"), "admin token-that-may-admin\nadmin the-token-of-finance tables=finance.*");
+        try (Served served = new Served(folder, config -> config.withTokenFile(tokens))) {
+            String admin = "Authorization: Bearer token-that-may-admin";
+            served.commit(served.create("finance.invoices", admin), adds(0, 1_200), admin);
+            served.commit(served.create("hr.salaries", admin), adds(0, 1), admin);
+            browser.get(served.url());
+            await("it asks", () -> browser.findElement(By.id("token")).isDisplayed());
+
+            browser.findElement(By.id("token")).sendKeys("the-token-of-finance", Keys.ENTER);
+            await(
+                    "its table shows",
+                    () -> browser.findElement(By.id("tables")).getText().contains("1,200"));
+            assertThat(text("state")).isEqualTo("Live");
+            assertThat(browser.getPageSource()).doesNotContain("salaries");
+            assertThat(browser.findElement(By.id("members")).isDisplayed()).isFalse();
         }
     }
 

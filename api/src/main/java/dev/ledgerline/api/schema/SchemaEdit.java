@@ -202,7 +202,8 @@ final class SchemaEdit {
         return byId;
     }
 
-    private FieldNode find(String name) {
+    /** The one column or field that has this name. */
+    static FieldNode only(String name, List<FieldNode> columns) {
         List<FieldNode> found = new ArrayList<>();
         find(name, columns, found);
         if (found.isEmpty()) {
@@ -211,7 +212,11 @@ final class SchemaEdit {
         } else if (found.size() > 1) {
             throw badRequest(name + " can mean several fields. Put each step of its name in double quotes.");
         }
-        FieldNode node = found.get(0);
+        return found.get(0);
+    }
+
+    private FieldNode find(String name) {
+        FieldNode node = only(name, columns);
         if (table.partitionBy().contains(node.field().name()) && columns.contains(node)) {
             throw badRequest("The column " + name + " partitions the table, and so cannot be renamed, dropped or"
                     + " widened. Copy the rows into a new table instead.");

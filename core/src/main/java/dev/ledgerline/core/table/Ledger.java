@@ -212,6 +212,12 @@ public final class Ledger implements AutoCloseable {
         return tables.loadIfAbsent(requireName(name));
     }
 
+    /** Whether the catalog has a table under this name, which may be any text. It opens none. */
+    public boolean has(String name) {
+        CatalogRecord record = Catalog.isName(name) ? catalog.peek(name) : null;
+        return record != null && record.placement() != null;
+    }
+
     /** The table that has this name, or else the one that has left it free by a rename. */
     public Optional<FormerNames.Found> follow(String name) {
         return FormerNames.follow(catalog, requireName(name));

@@ -27,18 +27,28 @@ public record Access(Role role, @Nullable String name, List<String> tables) {
         return false;
     }
 
+    public boolean isLimited() {
+        return !tables.equals(ALL_TABLES);
+    }
+
+    /** Whether it may act as another coordinator, which passes on what any token has asked. */
+    public boolean isFull() {
+        return role == Role.ADMIN && !isLimited();
+    }
+
     public Sender sender() {
         return new Sender(name, !role.includes(Role.WRITE), false);
     }
 
     /** @param table as in the path, so perhaps with Iceberg's {@code @VERSION}; empty if the route names none */
     void requireReach(Route route, String table) {
-        if (route.servesAnyTable() || covers(table.split("@", 2)[0])) {
+        boolean isInternal = route.path().startsWith(Site.INTERNAL);
+        if (route.servesAnyTable() || (isInternal ? !isLimited() : covers(table.split("@", 2)[0]))) {
             return;
         }
         throw new LedgerlineException(
                 ErrorCode.FORBIDDEN,
                 "This token is limited to the tables " + String.join(", ", tables) + ", and the request concerns "
-                        + (table.isEmpty() ? "all tables." : "'" + table + "'."));
+                        + (table.isEmpty() || isInternal ? "all tables." : "'" + table + "'."));
     }
 }

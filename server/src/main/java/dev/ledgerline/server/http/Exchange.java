@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MemberList;
+import dev.ledgerline.api.Namespaces;
 import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.api.TimeHeaders;
 import dev.ledgerline.core.runtime.Phase;
@@ -64,6 +65,7 @@ public final class Exchange implements Caller {
     private final Trace trace = new Trace(System::nanoTime);
     private String operation = "unknown";
     private String kind = "";
+    private String table = "";
     private Access access = Access.FULL;
     private Parameters path = Parameters.NONE;
     private Parameters query = Parameters.NONE;
@@ -89,7 +91,9 @@ public final class Exchange implements Caller {
 
     void bind(Router.Match match) {
         path = new Parameters(match.pathValues());
-        access.requireReach(match.route(), table());
+        String name = path.optionalText("table");
+        table = name == null ? "" : Namespaces.fullName(path.levels("namespace"), name);
+        access.requireReach(match.route(), table);
         query = Parameters.ofQuery(request, match.route().parameters());
         steps.bind(match.route());
     }
@@ -397,7 +401,7 @@ public final class Exchange implements Caller {
 
     @Override
     public String table() {
-        return Objects.requireNonNullElse(path.optionalText("table"), "");
+        return table;
     }
 
     @Override

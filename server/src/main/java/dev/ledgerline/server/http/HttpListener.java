@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -141,6 +142,8 @@ public final class HttpListener implements AutoCloseable {
     private ServerConnector connector(InetSocketAddress address, @Nullable SSLContext tls) {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
+        // Iceberg's clients part a namespace's levels by a control character. The router refuses the others.
+        http.setUriCompliance(UriCompliance.DEFAULT.with("levels", UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
         http.setRequestHeaderSize(MAX_HEADER_BYTES);
         // With its default header cache, an idle connection holds about 100 KiB.
         http.setHeaderCacheSize(0);

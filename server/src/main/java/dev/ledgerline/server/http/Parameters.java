@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The named values in a request's path or query. A value of the wrong form is a {@code bad_request}. */
 public final class Parameters {
+    static final char LEVEL_SEPARATOR = 0x1F;
     static final Parameters NONE = new Parameters(Map.of());
 
     private final Map<String, String> values;
@@ -52,6 +53,12 @@ public final class Parameters {
             throw LedgerlineException.badRequest(
                     "The query is not percent-encoded UTF-8. A literal %, as in a LIKE pattern, is written %25.");
         }
+    }
+
+    /** The levels of a namespace, as Iceberg's clients join them. None if it is absent or empty. */
+    public List<String> levels(String name) {
+        String joined = optionalText(name);
+        return joined == null || joined.isEmpty() ? List.of() : List.of(joined.split("[." + LEVEL_SEPARATOR + "]", -1));
     }
 
     public @Nullable String optionalText(String name) {

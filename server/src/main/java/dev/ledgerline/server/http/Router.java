@@ -65,7 +65,8 @@ final class Router {
             Map<String, String> values = new HashMap<>();
             for (int i = 0; i < steps.size(); i++) {
                 if (isVariable(i)) {
-                    values.put(steps.get(i).substring(1, steps.get(i).length() - 1), decode(actual.get(i)));
+                    String name = steps.get(i).substring(1, steps.get(i).length() - 1);
+                    values.put(name, decode(actual.get(i), name.equals("namespace")));
                 }
             }
             return values;
@@ -75,12 +76,19 @@ final class Router {
             return steps.get(step).startsWith("{");
         }
 
-        private static String decode(String step) {
+        private static String decode(String step, boolean hasLevels) {
             // Jetty drops what follows a semicolon, which would make "a;b" name the table "a".
             if (step.contains(";")) {
                 throw LedgerlineException.badRequest("A name in the path cannot hold a semicolon: '" + step + "'.");
             }
-            return URIUtil.decodePath(step);
+            String name = URIUtil.decodePath(step);
+            if (name.chars()
+                    .anyMatch(c -> c == '\\'
+                            || (Character.isISOControl(c) && !(hasLevels && c == Parameters.LEVEL_SEPARATOR)))) {
+                throw LedgerlineException.badRequest(
+                        "A name in the path cannot hold a backslash or a control character: '" + step + "'.");
+            }
+            return name;
         }
     }
 }

@@ -20,20 +20,23 @@ import dev.ledgerline.server.http.Problem;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import dev.ledgerline.server.iceberg.TableMetadata.Audience;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog's routes. Every table is in the one namespace, {@code default}. */
+/** The catalog's routes. */
 public final class IcebergCatalog {
     private static final String ROOT = "/iceberg";
-    private static final String NAMESPACE = "default";
     private static final String NAMESPACES = "/namespaces";
     private static final String TABLES = NAMESPACES + "/{namespace}/tables";
     private static final String TABLE = TABLES + "/{table}";
-    private static final String OUR_TABLES = ROOT + "/v1" + TABLES.replace("{namespace}", NAMESPACE);
+    private static final Pattern COMMIT =
+            Pattern.compile("POST " + ROOT + "/v1" + TABLE.replaceAll("\\{\\w+}", "[^/]+"));
 
     /** A third of the connections to S3. */
     private static final int FOOTER_READERS = 64;
@@ -52,12 +55,13 @@ public final class IcebergCatalog {
         // Each has its own, so that no plan holds up a commit.
         this.appends = new Appends(resources, footerReaders(lanes));
         ScanPlanning planning = new ScanPlanning(ledger, resources, footerReaders(lanes), lanes);
+        NamespaceRoutes namespaces = new NamespaceRoutes(ledger, lanes);
         String paging = "pageToken&pageSize";
         routes.add(Route.of("icebergConfig", "GET " + ROOT + "/v1/config?warehouse", Role.READ, this::config)
                 .forAnyTable());
-        add("icebergListNamespaces", "GET", NAMESPACES + "?parent&" + paging, this::listNamespaces);
-        add("icebergLoadNamespace", "GET", NAMESPACES + "/{namespace}", this::loadNamespace);
-        add("icebergListTables", "GET", TABLES + "?" + paging, this::listTables);
+        add("icebergListNamespaces", "GET", NAMESPACES + "?parent&" + paging, namespaces::list);
+        add("icebergLoadNamespace", "GET", NAMESPACES + "/{namespace}", namespaces::load);
+        add("icebergListTables", "GET", TABLES + "?" + paging, namespaces::listTables);
         add("icebergLoadTable", "GET", TABLE + "?snapshots&referenced-by", this::loadTable);
         // Without it, clients find out by a load, which would move the tables that they hold.
         add("icebergTableExists", "HEAD", TABLE, this::tableExists);
@@ -81,8 +85,7 @@ public final class IcebergCatalog {
         if (!request.startsWith(ROOT + "/", request.indexOf(' ') + 1)) {
             return Problem.PROBLEM_JSON;
         }
-        String commit = "POST " + OUR_TABLES + "/";
-        return new IcebergErrors(request.startsWith(commit) && request.indexOf('/', commit.length()) < 0);
+        return new IcebergErrors(COMMIT.matcher(request).matches());
     }
 
     private void add(String name, String method, String pathAndQuery, Consumer<Exchange> action) {
@@ -90,10 +93,7 @@ public final class IcebergCatalog {
     }
 
     private void add(String name, String method, String pathAndQuery, Role role, Consumer<Exchange> action) {
-        Route route = Route.of(name, method + " " + ROOT + "/v1" + pathAndQuery, role, exchange -> {
-            requireOurs(exchange.path().optionalText("namespace"));
-            action.accept(exchange);
-        });
+        Route route = Route.of(name, method + " " + ROOT + "/v1" + pathAndQuery, role, action);
         routes.add(method.equals("GET") && !pathAndQuery.startsWith(TABLE) ? route.forAnyTable() : route);
         endpoints.add(method + " /v1/{prefix}" + pathAndQuery.split("\\?", 2)[0]);
     }
@@ -111,30 +111,10 @@ public final class IcebergCatalog {
         exchange.sendJson(200, Map.of("defaults", defaults, "overrides", overrides, "endpoints", endpoints));
     }
 
-    private void listNamespaces(Exchange exchange) {
-        String parent = exchange.query().optionalText("parent");
-        boolean topLevel = parent == null || parent.isEmpty();
-        requireOurs(topLevel ? null : parent);
-        exchange.sendJson(200, Map.of("namespaces", topLevel ? List.of(List.of(NAMESPACE)) : List.of()));
-    }
-
-    private void loadNamespace(Exchange exchange) {
-        exchange.sendJson(200, Map.of("namespace", List.of(NAMESPACE), "properties", Map.of()));
-    }
-
-    private void listTables(Exchange exchange) {
-        exchange.runIn(lanes.reads(), () -> {
-            List<Object> identifiers = new ArrayList<>();
-            ledger.tables().stream()
-                    .filter(exchange.access()::covers)
-                    .forEach(name -> identifiers.add(Map.of("namespace", List.of(NAMESPACE), "name", name)));
-            exchange.sendJson(200, Map.of("identifiers", identifiers));
-        });
-    }
-
     private void tableExists(Exchange exchange) {
         TableName name = TableName.parse(exchange.table());
         exchange.runIn(lanes.tasks(), () -> {
+            TableName.requireOneMeaning(ledger, exchange);
             name.open(ledger, exchange).describe(name.at());
             exchange.sendNoContent();
         });
@@ -147,9 +127,10 @@ public final class IcebergCatalog {
         int snapshots = "refs".equals(listing) || (listing == null && OwnSnapshot.of(exchange) != null)
                 ? TableMetadata.RECENT_SNAPSHOTS
                 : TableMetadata.ALL_SNAPSHOTS;
-        exchange.runIn(
-                lanes.tasks(),
-                () -> name.withFormerToo(ledger, exchange, table -> load(exchange, table, name.at(), snapshots)));
+        exchange.runIn(lanes.tasks(), () -> {
+            TableName.requireOneMeaning(ledger, exchange);
+            name.withFormerToo(ledger, exchange, table -> load(exchange, table, name.at(), snapshots));
+        });
     }
 
     private void load(Exchange exchange, Table table, At at, int snapshots) {
@@ -159,7 +140,7 @@ public final class IcebergCatalog {
                     .map(table::describeWithMarks)
                     .orElse(version);
         } else {
-            LoadedVersion.remember(exchange, OUR_TABLES, version.info());
+            LoadedVersion.remember(exchange, tablesOf(exchange), version.info());
         }
         send(
                 exchange,
@@ -192,7 +173,7 @@ public final class IcebergCatalog {
         boolean isPyIceberg = Reader.isPyIceberg(exchange);
         OwnSnapshot own = new OwnSnapshot(
                 request.head(), appends.commit(table, request, exchange.access().sender(), isPyIceberg));
-        own.remember(exchange, LoadedVersion.pathOf(exchange, OUR_TABLES));
+        own.remember(exchange, LoadedVersion.pathOf(exchange, tablesOf(exchange)));
         sendCommitted(exchange, table, table.describeWithMarks(At.newest()), own);
     }
 
@@ -206,7 +187,7 @@ public final class IcebergCatalog {
     }
 
     private void sendCommitted(Exchange exchange, Table table, MarkedVersion version, @Nullable OwnSnapshot own) {
-        LoadedVersion.remember(exchange, OUR_TABLES, version.info());
+        LoadedVersion.remember(exchange, tablesOf(exchange), version.info());
         send(
                 exchange,
                 table,
@@ -224,11 +205,10 @@ public final class IcebergCatalog {
                 reader -> reader.accept(TableMetadata.load(table, version.info(), marks, audience, token, cache)));
     }
 
-    private static void requireOurs(@Nullable String namespace) {
-        if (namespace != null && !namespace.equals(NAMESPACE)) {
-            throw LedgerlineException.notFound(
-                    IcebergErrors.NO_SUCH_NAMESPACE + " '" + namespace + "'. Every table is in '" + NAMESPACE + "'.");
-        }
+    /** The path below which the request names its table. */
+    private static String tablesOf(Exchange exchange) {
+        String namespace = URLEncoder.encode(exchange.path().text("namespace"), StandardCharsets.UTF_8);
+        return ROOT + "/v1" + TABLES.replace("{namespace}", namespace);
     }
 
     private static void refuseWrite(Exchange exchange) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.schema.ColumnHistory;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldIds;
@@ -126,6 +127,10 @@ final class IcebergSchema {
                         .put("name", node.field().name())
                         .put("required", false)
                         .set("type", type(node, leaves));
+                String comment = Comments.of(node.field());
+                if (comment != null) {
+                    field.put("doc", comment);
+                }
                 if (defaults.containsKey(node.id())) {
                     field.set("initial-default", defaults.get(node.id()));
                 }

@@ -40,7 +40,7 @@ final class LoadedVersion {
     }
 
     static String pathOf(Exchange exchange, String tables) {
-        return tables + "/" + URLEncoder.encode(exchange.table(), StandardCharsets.UTF_8);
+        return tables + "/" + URLEncoder.encode(exchange.path().text("table"), StandardCharsets.UTF_8);
     }
 
     /** @param tables the path below which the request names the table */

@@ -9,6 +9,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.log.DefinitionSize;
@@ -184,6 +185,10 @@ final class TableMetadata {
             HandleGuard.addNamesTo(mapping, info);
         }
         properties.put("schema.name-mapping.default", mapping.toString());
+        String comment = info.properties().get(Comments.KEY);
+        if (comment != null) {
+            properties.put("comment", comment);
+        }
         // To Iceberg's cleanup every data file would be an orphan.
         properties.put("gc.enabled", "false");
         if (takesAppends) {

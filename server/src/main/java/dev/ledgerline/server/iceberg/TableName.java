@@ -6,6 +6,7 @@ import static java.util.function.Predicate.not;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Namespaces;
 import dev.ledgerline.core.catalog.FormerNames;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.MarkedVersion;
@@ -58,6 +59,14 @@ record TableName(String table, At at) {
                 }
             }
         }
+    }
+
+    /** A table that the token does not cover makes no spelling ambiguous, since that would tell of it. May block. */
+    static void requireOneMeaning(Ledger ledger, Exchange exchange) {
+        Namespaces.requireOneMeaning(
+                exchange.path().levels("namespace"),
+                parse(exchange.path().text("table")).table(),
+                twin -> exchange.access().covers(twin) && ledger.has(twin));
     }
 
     private boolean mayHaveSink(Table renamed) {

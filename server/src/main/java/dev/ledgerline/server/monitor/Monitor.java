@@ -18,17 +18,23 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.eclipse.jetty.client.Request;
 
 /** Metrics and the status page's data. All are answered without a lane, so that overload can be seen. */
 public final class Monitor {
     public static final Duration SAMPLE_PERIOD = Duration.ofSeconds(1);
 
     private static final int KEPT_SAMPLES = 300;
+    private static final int RATE_SAMPLES = 5;
     private static final int SAMPLES_PER_LOG_PERIOD = 10;
 
     private final RequestMetrics requests;
     private final Vitals vitals;
     private final Members members;
+    private final StatementBoard statements;
+    private final ClusterActivity cluster;
     private final String url;
     private final String store;
     private final Instant started = Instant.now();
@@ -65,24 +71,34 @@ public final class Monitor {
             Vitals vitals,
             Ledger ledger,
             StatementBoard statements,
+            Function<String, Request> peerRequests,
             String url,
             String store) {
         this.requests = requests;
         this.vitals = vitals;
         this.members = ledger.members();
+        this.statements = statements;
+        this.cluster = new ClusterActivity(members, peerRequests, this::activity);
         this.url = url;
         this.store = store;
         requests.registry.register(new StateMetrics(vitals, ledger, statements));
     }
 
     public List<Route> routes() {
-        return List.of(
+        Stream<Route> own = Stream.of(
                 Route.of("metrics", "GET /metrics", Role.READ, this::sendMetrics),
                 Route.of("status", "GET /status", Role.READ, exchange -> exchange.sendJson(200, status())));
+        return Stream.concat(own, cluster.routes().stream()).toList();
     }
 
     /** To be called once every {@link #SAMPLE_PERIOD}. */
-    public synchronized void sample() {
+    public void sample() {
+        takeSample();
+        requests.tables.age();
+        cluster.expire();
+    }
+
+    private synchronized void takeSample() {
         if (samples.size() == KEPT_SAMPLES) {
             samples.removeFirst();
         }
@@ -96,6 +112,24 @@ public final class Monitor {
             requests.failureLog.endPeriod();
             requests.slowLog.endPeriod();
         }
+    }
+
+    private synchronized Activity activity() {
+        return new Activity(
+                1, rate(Sample::commits), rate(Sample::plans), requests.tables.current(), statements.roster());
+    }
+
+    private double rate(Function<Sample, RecentLatency.Summary> kind) {
+        List<Sample> recent = samples.stream()
+                .skip(Math.max(0, samples.size() - RATE_SAMPLES - 1))
+                .toList();
+        long millis = recent.isEmpty() ? 0 : recent.get(recent.size() - 1).millis - recent.get(0).millis;
+        long count = recent.stream()
+                .skip(1)
+                .map(kind)
+                .mapToLong(RecentLatency.Summary::count)
+                .sum();
+        return millis <= 0 ? 0 : 1000.0 * count / millis;
     }
 
     private synchronized Status status() {

@@ -18,8 +18,17 @@ public final class Pages {
             "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
     private static final String SCRIPT = "text/javascript; charset=utf-8";
     private static final String HTML = "text/html; charset=utf-8";
-    private static final Map<String, String> ASSETS =
-            Map.of("status.css", "text/css; charset=utf-8", "status.js", SCRIPT, "chart.js", SCRIPT);
+    private static final Map<String, String> ASSETS = Map.of(
+            "status.css",
+            "text/css; charset=utf-8",
+            "status.js",
+            SCRIPT,
+            "chart.js",
+            SCRIPT,
+            "page.js",
+            SCRIPT,
+            "tables.js",
+            SCRIPT);
 
     private Pages() {}
 

@@ -17,9 +17,20 @@ public final class RequestMetrics implements Observer {
         0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10, 60
     };
 
+    /** The operations that make a table busy. */
+    private static final Map<String, TableRates.Rates> COUNTED = Map.of(
+            "commit", TableRates.Rates.COMMIT,
+            "commitLarge", TableRates.Rates.COMMIT,
+            "commitMerge", TableRates.Rates.COMMIT,
+            "icebergUpdateTable", TableRates.Rates.COMMIT,
+            "plan", TableRates.Rates.PLAN,
+            "planLarge", TableRates.Rates.PLAN,
+            "icebergPlan", TableRates.Rates.PLAN);
+
     final PrometheusRegistry registry = new PrometheusRegistry();
     final RecentLatency commits = new RecentLatency();
     final RecentLatency plans = new RecentLatency();
+    final TableRates tables = new TableRates();
     final FailureLog failureLog = new FailureLog();
     final SlowRequestLog slowLog = new SlowRequestLog();
 
@@ -67,6 +78,10 @@ public final class RequestMetrics implements Observer {
         long nanos = spent.values().stream().mapToLong(Long::longValue).sum();
         String series = operation.replace("ByPost", "");
         durations.labelValues(series).observe(nanos / 1e9);
+        TableRates.Rates counted = COUNTED.get(series);
+        if (counted != null) {
+            tables.add(table, counted);
+        }
         if (series.equals("commit")) {
             commits.record(nanos);
         } else if (series.equals("plan")) {

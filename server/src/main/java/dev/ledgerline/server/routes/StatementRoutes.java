@@ -47,8 +47,8 @@ record StatementRoutes(Tables tables, StatementBoard board, Admission lanes) {
 
     private void take(Exchange exchange) {
         String worker = workerOf(exchange);
+        board.introduce(worker, exchange.client());
         if (exchange.query().flag("full")) {
-            board.notePresence(worker);
             exchange.sendNoContent();
             return;
         }

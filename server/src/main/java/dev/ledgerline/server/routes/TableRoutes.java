@@ -5,8 +5,11 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
@@ -36,13 +39,12 @@ record TableRoutes(Tables tables, Admission lanes) {
     private void list(Exchange exchange) {
         String name = exchange.query().optionalText("name");
         exchange.runIn(lanes.reads(), () -> {
-            List<String> names =
-                    name == null ? tables.ledger().tables() : tables.ledger().tablesNamed(name);
-            exchange.sendJson(
-                    200,
-                    Map.of(
-                            "tables",
-                            names.stream().filter(exchange.access()::covers).toList()));
+            List<String> names = Tables.visibleTo(
+                    exchange,
+                    () -> name == null
+                            ? tables.ledger().tables()
+                            : tables.ledger().tablesNamed(name));
+            exchange.sendJson(200, Map.of("tables", names));
         });
     }
 
@@ -74,6 +76,12 @@ record TableRoutes(Tables tables, Admission lanes) {
 
     private void create(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), TableDefinition.class, definition -> {
+            if (definition.root() != null && exchange.access().isLimited()) {
+                throw new LedgerlineException(
+                        ErrorCode.FORBIDDEN,
+                        "This token is limited to some tables, so it cannot give one a \"root\", under which others'"
+                                + " files may lie.");
+            }
             String key = CommitRoutes.keyOf(exchange);
             Tables.identified(exchange, tables.ledger().create(exchange.table(), definition, key));
             Tables.sendVersion(exchange, 201, 0);
@@ -92,8 +100,23 @@ record TableRoutes(Tables tables, Admission lanes) {
             CommitOptions options = CommitOptions.NONE
                     .withIdempotencyKey(CommitRoutes.keyOf(exchange))
                     .withSender(exchange.access().sender());
-            Tables.sendVersion(exchange, 200, tables.open(exchange).alter(change, options));
+            Table table = tables.open(exchange);
+            long version = table.alter(change, options);
+            if (!change.comments().isEmpty()) {
+                requireComments(table.describe(At.version(version)), change);
+            }
+            Tables.sendVersion(exchange, 200, version);
         });
+    }
+
+    /** A sequencer of release 0.4.0 passes them over. */
+    private static void requireComments(TableInfo altered, TableChange change) {
+        if (!Comments.changing(altered.definition(), change.comments()).equals(altered.definition())) {
+            throw new LedgerlineException(
+                    ErrorCode.INTERNAL,
+                    "Version " + altered.version() + " has all of the change but its comments on columns, since a"
+                            + " coordinator of an earlier release made it. Set them again once all are upgraded.");
+        }
     }
 
     /** Engines skip null checks on a column that promises no nulls, and would give wrong answers. */

@@ -10,7 +10,9 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.http.Exchange;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What every route under /v1/tables/{table} does alike. */
@@ -93,6 +95,17 @@ public record Tables(Ledger ledger, Resources resources) {
                 : TimeHeaders.parse(value)
                         .orElseThrow(() ->
                                 LedgerlineException.badRequest(header + " must be a whole number of milliseconds."));
+    }
+
+    /** What a listing shows to the request's token. Its failure may name any table. */
+    public static List<String> visibleTo(Exchange exchange, Supplier<List<String>> listing) {
+        try {
+            return listing.get().stream().filter(exchange.access()::covers).toList();
+        } catch (LedgerlineException e) {
+            throw exchange.access().isLimited()
+                    ? new LedgerlineException(e.code(), "The tables cannot be listed now. Try again.", e)
+                    : e;
+        }
     }
 
     /** Lets clients tell a table that was dropped and created again from one whose versions went backwards. */

@@ -96,7 +96,7 @@ public final class Guard {
         // Another coordinator shows several admin tokens.
         if (Arrays.stream(shown.split(" ", Tokens.MOST_SHOWN))
                 .map(tokens::accessOf)
-                .anyMatch(one -> one != null && one.role() == Role.ADMIN)) {
+                .anyMatch(one -> one != null && one.isFull())) {
             return Access.FULL;
         }
         throw new LedgerlineException(ErrorCode.UNAUTHORIZED, "The token is not in this coordinator's token file.");

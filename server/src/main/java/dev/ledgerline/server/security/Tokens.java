@@ -69,10 +69,10 @@ public final class Tokens {
         return access;
     }
 
-    /** What this coordinator shows to the others: the file's first admin tokens, of which they need to know one. */
+    /** What this coordinator shows to the others: the file's first admin tokens for all tables, of which they need to know one. */
     public List<String> own() {
         return tokens.stream()
-                .filter(Token::isAdmin)
+                .filter(Token::isFull)
                 .limit(MOST_SHOWN)
                 .map(Token::text)
                 .toList();
@@ -148,9 +148,10 @@ public final class Tokens {
                 found.add(token);
             }
         }
-        if (found.stream().noneMatch(Token::isAdmin)) {
-            throw LedgerlineException.badRequest("The token file " + file
-                    + " has no admin token. Coordinators need one to call each other: add a line 'admin TOKEN'.");
+        if (found.stream().noneMatch(Token::isFull)) {
+            throw LedgerlineException.badRequest(
+                    "The token file " + file
+                            + " has no admin token for all tables. Coordinators need one to call each other: add a line 'admin TOKEN'.");
         }
         return List.copyOf(found);
     }
@@ -177,13 +178,11 @@ public final class Tokens {
             String value = option.substring(option.indexOf('=') + 1);
             if (name == null && NAME.matcher(option).matches()) {
                 name = value;
-            } else if (tables == null
-                    && role != Role.ADMIN
-                    && TABLES.matcher(option).matches()) {
+            } else if (tables == null && TABLES.matcher(option).matches()) {
                 tables = List.of(value.split(",", -1));
             } else {
                 throw LedgerlineException.badRequest("Line " + line + " of " + file + ": after the token may come"
-                        + " name=NAME and, unless it is an admin's, tables=A,B,PREFIX*. Neither holds a space.");
+                        + " name=NAME and tables=A,B,PREFIX*. Neither holds a space.");
             }
         }
         return new Access(role, name == null ? Sender.UNNAMED : name, tables == null ? Access.ALL_TABLES : tables);
@@ -207,8 +206,8 @@ public final class Tokens {
             return new String(bytes, StandardCharsets.UTF_8);
         }
 
-        boolean isAdmin() {
-            return access.role() == Role.ADMIN;
+        boolean isFull() {
+            return access.isFull();
         }
 
         @Override

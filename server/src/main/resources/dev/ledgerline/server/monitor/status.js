@@ -1,6 +1,8 @@
 // @ts-check
-/** Keeps the status page current. Whatever users wrote is put into the page as text, never as markup. */
+/** Keeps the status page current. */
 import { draw } from "./chart.js";
+import { byId, bytes, count, duration, every, explain, figure, get, node, note, numberCell, period } from "./page.js";
+import { describeShown, listTables, setOwnUrl, setRates } from "./tables.js";
 
 /**
  * @typedef {{count: number, p50Millis: number, p99Millis: number}} Latency
@@ -12,44 +14,35 @@ import { draw } from "./chart.js";
  * @typedef {{url: string, store: string, started: string, budgetBytes: number, residentLimitBytes: number,
  *   peakResidentBytes: number, diskBytes: number, spillCapBytes: number, connections: number, lanes: Lane[],
  *   members: Member[], samples: Sample[]}} Status
- * @typedef {{version: number, liveFiles: number, removalRecords: number, runs: number, lastCheckpoint: number,
- *   sequencer: string}} Table
- * @typedef {{uncountedFiles: number, bytes: number, smallFiles: number, backlogFiles: number}} Upkeep
- * @typedef {{id: string, state: string, where?: string, readVersion: number, files: number, tasks: number,
- *   missingTasks: number[]}} Merge
+ * @typedef {{id: string, address: string, statements: number}} Worker
+ * @typedef {{coordinators: number, commitsPerSecond: number, plansPerSecond: number, workers: Worker[]}} Activity
  */
 
-const SHOWN_TABLES = 100;
-const RATE_SAMPLES = 5;
-
-let ownUrl = "";
-
-/**
- * @param {string} path
- * @returns {Promise<any>}
- */
-async function get(path) {
-  const token = sessionStorage.getItem("token");
-  const reply = await fetch(path, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(5_000),
-  });
-  const body = await reply.json();
-  byId("sign-in").hidden = reply.status !== 401;
-  if (!reply.ok) {
-    throw new Error(reply.status === 401 && !token ? "Not signed in" : body.detail);
+/** A token that is limited to some tables gets their rates, and nothing of the cluster. */
+async function show() {
+  const activity = await get("/status/activity");
+  const isLimited = !("coordinators" in activity);
+  setRates(activity.tables);
+  if (!isLimited) {
+    showCluster(await get("/status"), activity);
   }
-  return body;
+  byId("status").classList.toggle("limited", isLimited);
+  byId("status").hidden = false;
 }
 
-async function showProcess() {
-  /** @type {Status} */
-  const status = await get("/status");
+/**
+ * @param {Status} status
+ * @param {Activity} activity
+ */
+function showCluster(status, activity) {
   const { samples } = status;
+  const scope = `at ${activity.coordinators} of ${Math.max(activity.coordinators, status.members.length)} coordinators`;
+  setOwnUrl(status.url);
   byId("identity").textContent = `${status.url} serves ${status.store}`;
   byId("figures").replaceChildren(
-    figure("Commits a second", rate(samples, "commits")),
-    figure("Small plans a second", rate(samples, "plans")),
+    figure("Commits a second", rate(activity.commitsPerSecond), scope),
+    figure("Small plans a second", rate(activity.plansPerSecond), scope),
+    figure("Workers", count(activity.workers.length)),
     figure("Resident memory", bytes(samples.at(-1)?.residentBytes ?? 0), `peak ${bytes(status.peakResidentBytes)}`),
     figure("Local disk", bytes(status.diskBytes), `cap ${bytes(status.spillCapBytes)}`),
     figure("Connections", count(status.connections)),
@@ -59,11 +52,20 @@ async function showProcess() {
     ...status.lanes.map((lane) => figure(lane.name, `${lane.running} of ${lane.places}`, `${lane.waiting} waiting`)),
   );
   byId("members").replaceChildren(...status.members.map(memberRow));
+  const workers = activity.workers.map(workerRow);
+  byId("workers").replaceChildren(...(workers.length ? workers : [note("None. `ledgerline worker` starts one.")]));
   const times = samples.map((sample) => sample.millis);
   drawMemory(times, status);
   drawLatency("commits", times, samples);
   drawLatency("plans", times, samples);
-  byId("status").hidden = false;
+}
+
+/** @type {(perSecond: number) => string} */
+const rate = (perSecond) => count(perSecond, perSecond < 10 ? 1 : 0);
+
+/** @param {Worker} worker */
+function workerRow({ id, address, statements }) {
+  return node("tr", "", node("td", "code", id), node("td", "", address), numberCell(statements));
 }
 
 /** @param {Member} member */
@@ -109,126 +111,6 @@ function drawLatency(kind, times, samples) {
   draw(byId(kind), { times, series, format: duration });
 }
 
-async function showTables() {
-  ownUrl ||= (await get("/status")).url;
-  /** @type {{tables: string[]}} */
-  const { tables: names } = await get("/v1/tables");
-  const shown = await Promise.all(names.slice(0, SHOWN_TABLES).map(rowsOf));
-  const tables = shown.map(({ table }) => table);
-  if (names.length > SHOWN_TABLES) {
-    tables.push(note(`and ${count(names.length - SHOWN_TABLES)} more`));
-  }
-  const merges = shown.flatMap((rows) => rows.merges);
-  byId("tables").replaceChildren(...(tables.length ? tables : [note("None yet. `ledgerline create` makes one.")]));
-  byId("merges").replaceChildren(...(merges.length ? merges : [note("None.")]));
-}
-
-/**
- * @param {string} name
- * @returns {Promise<{table: HTMLElement, merges: HTMLElement[]}>}
- */
-async function rowsOf(name) {
-  const path = `/v1/tables/${encodeURIComponent(name)}`;
-  try {
-    /** @type {[Table, {merges: Merge[]}, Upkeep]} */
-    const [table, { merges }, upkeep] = await Promise.all([get(path), get(`${path}/merges`), get(`${path}/upkeep`)]);
-    const figures = [table.version, table.liveFiles, table.removalRecords, table.runs, table.lastCheckpoint];
-    const sizes = [bytes(upkeep.bytes), count(upkeep.smallFiles), count(upkeep.backlogFiles)];
-    const cells = [
-      ...figures.map(numberCell),
-      ...sizes.map((size) => node("td", "number", upkeep.uncountedFiles ? "counting" : size)),
-    ];
-    const sequencer = table.sequencer === ownUrl ? "this coordinator" : table.sequencer || "none yet";
-    return {
-      table: node("tr", "", node("td", "", name), ...cells, node("td", "", sequencer)),
-      merges: merges.filter((merge) => merge.state === "open").map((merge) => mergeRow(name, merge)),
-    };
-  } catch (failure) {
-    const reason = Object.assign(node("td", "trouble", explain(failure)), { colSpan: 9 });
-    return { table: node("tr", "", node("td", "", name), reason), merges: [] };
-  }
-}
-
-/**
- * @param {string} table
- * @param {Merge} merge
- * @returns {HTMLElement}
- */
-function mergeRow(table, merge) {
-  const done = merge.tasks - merge.missingTasks.length;
-  const bar = Object.assign(node("progress", ""), { max: merge.tasks, value: done });
-  return node(
-    "tr",
-    "",
-    node("td", "", table),
-    node("td", "code", merge.id),
-    Object.assign(node("td", "code", merge.where ?? "all files"), { title: merge.where ?? "" }),
-    numberCell(merge.readVersion),
-    numberCell(merge.files),
-    node("td", "", bar, `${count(done)} of ${count(merge.tasks)}`),
-  );
-}
-
-/** @type {(tag: string, className: string, ...children: (Node | string)[]) => HTMLElement} */
-const node = (tag, className, ...children) => {
-  const element = Object.assign(document.createElement(tag), { className });
-  element.append(...children);
-  return element;
-};
-
-/** @type {(id: string) => HTMLElement} */
-const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-
-/** @type {(name: string, value: string, detail?: string) => HTMLElement} */
-const figure = (name, value, detail = "") =>
-  node("div", "", node("dt", "", name), node("dd", "", value, node("small", "", detail)));
-
-/** @type {(text: string) => HTMLElement} */
-const note = (text) => node("tr", "", Object.assign(node("td", "quiet", text), { colSpan: 10 }));
-
-/** @type {(value: number) => HTMLElement} */
-const numberCell = (value) => node("td", "number", count(value));
-
-/** @type {(value: number, decimals?: number) => string} */
-const count = (value, decimals = 0) => value.toLocaleString("en", { maximumFractionDigits: decimals });
-
-/** @type {(value: number) => string} */
-const bytes = (value) =>
-  value >= 2 ** 30 ? `${count(value / 2 ** 30, 1)} GiB` : `${count(value / 2 ** 20, value < 2 ** 23 ? 1 : 0)} MiB`;
-
-/** @type {(millis: number) => string} */
-const duration = (millis) =>
-  millis < 1000 ? `${count(millis, millis < 10 ? 1 : 0)} ms` : `${count(millis / 1000, 1)} s`;
-
-/** @type {(millis: number) => string} */
-const period = (millis) => {
-  const minutes = Math.max(0, Math.floor(millis / 60_000));
-  const hours = Math.floor(minutes / 60);
-  return hours >= 48 ? `${Math.floor(hours / 24)} days` : hours ? `${hours} h ${minutes % 60} min` : `${minutes} min`;
-};
-
-/** @type {(samples: Sample[], kind: "commits" | "plans") => string} */
-const rate = (samples, kind) => {
-  const [before, ...recent] = samples.slice(-RATE_SAMPLES - 1);
-  const last = recent.at(-1);
-  const total = recent.reduce((sum, sample) => sum + sample[kind].count, 0);
-  return last ? count((total * 1000) / (last.millis - before.millis), total < 10 * RATE_SAMPLES ? 1 : 0) : "–";
-};
-
-/** @type {(failure: unknown) => string} */
-const explain = (failure) => (failure instanceof Error && failure.name === "Error" ? failure.message : "No answer");
-
-/**
- * @param {number} millis
- * @param {() => Promise<void>} refresh
- */
-async function every(millis, refresh) {
-  if (!document.hidden) {
-    await refresh();
-  }
-  setTimeout(() => every(millis, refresh), millis);
-}
-
 /** @param {string | null} trouble */
 function showState(trouble) {
   byId("state").textContent = trouble ?? "Live";
@@ -239,7 +121,9 @@ function showState(trouble) {
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", /** @type {HTMLInputElement} */ (byId("token")).value.trim());
+  listTables();
 });
 
-every(1_000, () => showProcess().then(() => showState(null), (failure) => showState(explain(failure))));
-every(2_000, () => showTables().catch((failure) => byId("tables").replaceChildren(note(explain(failure)))));
+every(1_000, () => show().then(() => showState(null), (failure) => showState(explain(failure))));
+every(5_000, listTables);
+every(1_500, describeShown);

@@ -70,14 +70,48 @@ class IcebergCatalogTest {
     }
 
     @Test
-    void tablesAreFoundInTheOneNamespace() {
+    void aTableWithoutADotIsInTheDefaultNamespace() {
         served.create("listed");
-        assertThat(catalog.listNamespaces()).containsExactly(DEFAULT);
+        assertThat(catalog.listNamespaces()).contains(DEFAULT);
         assertThat(catalog.listTables(DEFAULT)).contains(TableIdentifier.of(DEFAULT, "listed"));
         assertThat(catalog.tableExists(TableIdentifier.of(DEFAULT, "absent"))).isFalse();
         assertThatThrownBy(() -> catalog.listTables(Namespace.of("other")))
                 .isInstanceOf(NoSuchNamespaceException.class);
         assertThat(plan(load("listed").newScan())).isEmpty();
+    }
+
+    @Test
+    void aNamespaceIsWhatComesBeforeTheLastDot() {
+        served.commit(served.create("finance.invoices"), adds(0, 2));
+        served.commit(served.create("finance.eu.west.invoices"), adds(0, 3));
+        Namespace finance = Namespace.of("finance");
+        Namespace west = Namespace.of("finance", "eu", "west");
+
+        assertThat(catalog.listNamespaces()).containsExactly(DEFAULT, finance);
+        assertThat(catalog.listNamespaces(finance)).containsExactly(Namespace.of("finance", "eu"));
+        assertThat(catalog.listTables(finance)).containsExactly(TableIdentifier.of(finance, "invoices"));
+        assertThat(catalog.listTables(Namespace.of("finance", "eu"))).isEmpty();
+        assertThat(catalog.listTables(DEFAULT)).noneMatch(table -> table.name().contains("invoices"));
+        assertThat(catalog.namespaceExists(Namespace.of("fin"))).isFalse();
+
+        Table held = catalog.loadTable(TableIdentifier.of(west, "invoices"));
+        served.commit("/v1/tables/finance.eu.west.invoices", adds(3, 4));
+        assertThat(plan(held.newScan())).as("the version that was loaded").hasSize(3);
+        for (String[] spelling : new String[][] {
+            {"finance", "invoices"}, {"default", "finance.invoices"}, {"default", "finance", "invoices"}
+        }) {
+            assertThat(plan(catalog.loadTable(TableIdentifier.of(spelling)).newScan()))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void aSpellingThatCouldMeanTwoTablesIsRefused() {
+        served.create("twin");
+        served.commit(served.create("default.twin"), adds(0, 1));
+
+        assertThatThrownBy(() -> load("twin")).hasMessageContaining("could mean the table 'twin' or");
+        assertThat(plan(load("default.twin").newScan())).hasSize(1);
     }
 
     @Test

@@ -51,6 +51,9 @@ public final class StatementBoard {
         void answer(@Nullable Statement statement);
     }
 
+    /** @param statements those that it holds from this coordinator */
+    public record Worker(String id, String address, long statements) {}
+
     private record Waiting(String worker, Listener listener, long untilTick) {}
 
     private static final class Posted {
@@ -72,6 +75,7 @@ public final class StatementBoard {
     private final Map<String, Posted> posted = new LinkedHashMap<>();
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final Map<String, Long> heardAtTick = new HashMap<>();
+    private final Map<String, String> addresses = new HashMap<>();
     private long ticks;
     private boolean stopped;
 
@@ -91,7 +95,6 @@ public final class StatementBoard {
         });
     }
 
-    /** For a worker that has no room for a statement now. */
     public synchronized void notePresence(String worker) {
         heardAtTick.put(worker, ticks);
     }
@@ -133,6 +136,24 @@ public final class StatementBoard {
         return heardAtTick.size();
     }
 
+    /** Notes where a worker calls from, for the {@link #roster}. */
+    public synchronized void introduce(String worker, String address) {
+        notePresence(worker);
+        addresses.put(worker, address);
+    }
+
+    /** The {@link #workers}. */
+    public synchronized List<Worker> roster() {
+        return heardAtTick.keySet().stream()
+                .map(id -> new Worker(
+                        id,
+                        addresses.getOrDefault(id, ""),
+                        posted.values().stream()
+                                .filter(each -> id.equals(each.worker))
+                                .count()))
+                .toList();
+    }
+
     /** Those that no worker holds. */
     public synchronized long queued() {
         return posted.values().stream().filter(each -> each.worker == null).count();
@@ -143,6 +164,7 @@ public final class StatementBoard {
         change(() -> {
             ticks++;
             heardAtTick.values().removeIf(heard -> ticks - heard > LEASE_TICKS);
+            addresses.keySet().retainAll(heardAtTick.keySet());
         });
         List<Writer> writers;
         synchronized (this) {

@@ -8,6 +8,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.ColumnChanges;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.action.ActionSchema;
@@ -579,7 +580,12 @@ public final class Committer {
                 next = next.withProperties(how.properties());
                 TableProperties.requireEffective(draft.definition().properties(), how.properties());
             }
-            if (!how.addColumns().isEmpty() || changes != null) {
+            if (!how.comments().isEmpty()) {
+                next = Comments.changing(next, how.comments());
+            }
+            if (!how.addColumns().isEmpty()
+                    || changes != null
+                    || !how.comments().isEmpty()) {
                 requireCreatable(next);
             }
             if (how.indexColumns() != null) {
