@@ -9,8 +9,8 @@ An overwrite from collected literals is refused by [the rule on overwrites](../s
 
 - Collected values that the program puts into an `UPDATE`, `DELETE` or upsert as literals, as in `SET n = 8`, but for a `NOT IN` list.
   The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.aSelectStopsNoStatementWithPlainValues` requires to run.
-- Collected values that filter an overwrite whose only source is its target, as in `WHERE id IN (…)`. The rule waives that overwrite, although a `DELETE` by the same `NOT IN` list is refused.
-  This is open, and `OverwriteRuleTest.aFilterByCollectedValuesUndoesNoAppend` is expected to fail.
+- Collected values in a comparison that filters an overwrite whose only source is its target, as in `WHERE id <= 7`. That is `DELETE … WHERE id > 7` in other words, and does what it says on the newest version.
+  A list, as in `WHERE id IN (…)`, is refused like the same `DELETE` by `NOT IN`, also behind a checkpoint. See `OverwriteRuleTest.aFilterByCollectedValuesUndoesNoAppend`.
 - Rows that were collected by time travel, or from a feed of changes that names its end. The program has named their versions.
 
 **Second reading.** An independent model reviewer agrees that collected literals cannot be told from typed ones. But the argument does not hold for an overwrite: the other twins are refused too, and only a test demands that this one runs.

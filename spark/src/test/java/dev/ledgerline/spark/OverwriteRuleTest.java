@@ -9,9 +9,7 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,18 +187,32 @@ class OverwriteRuleTest extends OnSpark {
         assertThat(ids(table)).containsExactly(9, 9);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id IN (1, 7)", "part <> 'x' AND NOT (id NOT IN (1, 7))", "abs(id) IN (1, 7) OR id = 0"})
+    void aFilterByCollectedValuesUndoesNoAppend(String condition) throws Exception {
+        assertThat(highest()).isEqualTo(7);
+        appendOutside(table, 99, "d");
+        String rows = "SELECT * FROM " + table + " WHERE " + condition;
+        spark.sql(rows).localCheckpoint().createOrReplaceTempView("kept");
+
+        for (String source : List.of(rows, "TABLE kept")) {
+            assertRefused(table, () -> overwrite(source));
+            assertRefused(table, () -> sql(BY_SOURCE.formatted(table, source)));
+        }
+
+        assertThat(highest()).isEqualTo(99);
+        overwrite(rows);
+        assertThat(ids(table)).containsExactly(1, 7, 7);
+    }
+
     @Test
-    @KnownBug(value = "spark-stale-rows-that-pass-for-new", failsWith = "the other writer's row")
-    void aFilterByCollectedValuesUndoesNoAppend() throws Exception {
-        long highest = highest();
+    void aListOfValuesToDropOrOfAnotherColumnIsPlain() throws Exception {
+        assertThat(highest()).isEqualTo(7);
         appendOutside(table, 99, "d");
 
-        Throwable refusal =
-                catchThrowable(() -> overwrite("SELECT * FROM " + table + " WHERE id IN (1, " + highest + ")"));
+        overwrite("SELECT * FROM " + table + " WHERE id NOT IN (1, 7) AND part IN ('a', 'b', 'c', 'd')");
 
-        assertThat(ids(table))
-                .as("the other writer's row, after the refusal %s", refusal)
-                .contains(99);
+        assertThat(ids(table)).contains(99).doesNotContain(1, 7);
     }
 
     private long highest() {

@@ -72,11 +72,10 @@ final class EarlierRows {
     }
 
     /**
-     * Literals are plain values, but for the list of a NOT IN on a column that the program has collected: such a
+     * Literals are plain values, but for a list of those to keep in a column that the program has collected: such a
      * statement takes every row that came later. Only other writers' commits count against it.
      */
-    static EarlierRows behindListOfValuesToKeep(TableRef table) {
-        Set<String> columns = RunningStatement.columnsWithValuesToKeep();
+    static EarlierRows behindListOfValuesToKeep(TableRef table, Set<String> columns) {
         if (columns.isEmpty()) {
             return none(table);
         }

@@ -7,23 +7,22 @@ import dev.ledgerline.spark.Trees;
 import dev.ledgerline.spark.transaction.provenance.Places;
 import dev.ledgerline.spark.transaction.provenance.Provenance;
 import dev.ledgerline.spark.transaction.provenance.Scans;
+import dev.ledgerline.spark.transaction.provenance.ValueLists;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.In;
 import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.Literal;
-import org.apache.spark.sql.catalyst.expressions.Not;
 import org.apache.spark.sql.catalyst.plans.logical.AlterTableCommand;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
@@ -32,7 +31,6 @@ import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
-import scala.runtime.BoxedUnit;
 
 /** The statement that this thread of the driver is running. Spark tells a write nothing of where its rows came from. */
 public final class RunningStatement {
@@ -139,17 +137,17 @@ public final class RunningStatement {
 
     /** The columns that the condition of a rewrite tests by NOT IN with a list. */
     static Set<String> columnsWithValuesToKeep() {
-        Set<String> columns = new HashSet<>();
-        for (RowLevelWrite write : find().map(statement -> Trees.nodes(statement.normalized(), RowLevelWrite.class))
-                .orElse(List.of())) {
-            write.condition().foreach(test -> {
-                if (test instanceof Not not && not.child() instanceof In list) {
-                    Trees.list(list.references().toSeq()).forEach(column -> columns.add(column.name()));
-                }
-                return BoxedUnit.UNIT;
-            });
-        }
-        return columns;
+        return find().stream()
+                .flatMap(statement -> Trees.nodes(statement.normalized(), RowLevelWrite.class).stream())
+                .flatMap(write -> ValueLists.sparedBy(write.condition()))
+                .collect(Collectors.toSet());
+    }
+
+    /** The columns by which its queries keep only the rows of {@code table} that are IN a list. */
+    static Set<String> columnsWithValuesToKeep(TableRef table) {
+        return sources(table)
+                .flatMap(source -> source instanceof Source.Listed listed ? Stream.of(listed.column()) : null)
+                .collect(Collectors.toSet());
     }
 
     /** Whether it is a MERGE that rewrites files and has WHEN NOT MATCHED THEN INSERT. */
@@ -191,6 +189,7 @@ public final class RunningStatement {
         return Read.among(table, sources.stream()).isPresent()
                 && sources.stream()
                         .allMatch(source -> source instanceof Source.Step
+                                || source instanceof Source.Listed
                                 || source.equals(Places.of(table))
                                 || (source instanceof TableRef read && read.isSameTable(table))
                                 || (source instanceof Source.Untraced rows && rows.way() == Source.Way.RDD));

@@ -12,6 +12,7 @@ import dev.ledgerline.spark.transaction.provenance.CachedQueries;
 import dev.ledgerline.spark.write.Effect;
 import dev.ledgerline.spark.write.Overwrite;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -80,6 +81,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
                 version, new Conditions(table.layout()).toSql(scope.planned().toArray(Filter[]::new)));
         requireVersionIfSerializable();
         takenOut(version).requireUnwritten(files.where());
+        requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep(version));
         EarlierRows earlier = earlierRows(version);
         if (read != null) {
             earlier.requireUnchanged();
@@ -91,9 +93,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
     /** A DELETE of whole files. */
     public Effect remove(Predicate[] predicates) {
         FileSelection files = filesOf(table.ref(), new Conditions(table.layout()).toSql(predicates));
-        if (isolation.followsEarlierReads()) {
-            EarlierRows.behindListOfValuesToKeep(table.ref()).requireUnreached(files, null, false);
-        }
+        requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep());
         return checked(Effect.replacing("delete", files, PartitionFilter.of(predicates, table.layout()), false), null);
     }
 
@@ -108,6 +108,9 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         Read read = read().orElse(null);
         if (RunningStatement.changesUnmatchedRows()) {
             takenOut(target).requireUnwritten(files == null ? null : files.where());
+            if (files != null) {
+                requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep(target));
+            }
         }
         EarlierRows earlier = earlierRows(target).requireUnchanged();
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
@@ -123,7 +126,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
                 requireUnreached(files, read.oldest());
             }
             earlier.requireUnreached(files, upsertFrom, goesByKeys);
-            EarlierRows.behindListOfValuesToKeep(target).requireUnreached(files, null, false);
+            requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep());
         }
         earlier.letThrough();
         if (read == null && files != null && earlier.mayExist()) {
@@ -146,6 +149,13 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
                         && takenOut(table.ref()).mayExist())
                 || RunningStatement.mayRelyOnUnchangedRows();
         return rewrite(operation, files).marking(readsOtherRows ? Effect.Marks.BY_FILE : Effect.Marks.BY_ROW);
+    }
+
+    /** For a statement that keeps, of {@code files}, only the rows with listed values in these columns. */
+    private void requireNoneLeftOut(FileSelection files, Set<String> columns) {
+        if (isolation.followsEarlierReads()) {
+            EarlierRows.behindListOfValuesToKeep(files.table(), columns).requireUnreached(files, null, false);
+        }
     }
 
     private void requireUnreached(FileSelection files, long since) {

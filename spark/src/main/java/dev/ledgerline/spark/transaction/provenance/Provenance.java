@@ -43,6 +43,7 @@ import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -245,9 +246,12 @@ public final class Provenance extends SparkListener {
             sources.add(new Source.Other());
         }
         if (sources.stream().noneMatch(TableRef.class::isInstance)) {
-            sources.removeAll(EnumSet.allOf(Source.Step.class));
+            sources.removeIf(source -> source instanceof Source.Step || source instanceof Source.Listed);
             return sources;
         }
+        Trees.nodes(query, Filter.class).stream()
+                .flatMap(filter -> ValueLists.takenBy(filter.condition()))
+                .forEach(column -> sources.add(new Source.Listed(column)));
         if (leaves.size() > 1) {
             sources.add(Source.Step.COMBINED);
         }

@@ -1,0 +1,31 @@
+package dev.ledgerline.spark.transaction.provenance;
+
+import dev.ledgerline.spark.Trees;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.In;
+import org.apache.spark.sql.catalyst.expressions.InSet;
+import org.apache.spark.sql.catalyst.expressions.Not;
+
+/** Finds the columns that a condition tests against a list of values, which the program may have collected. */
+public final class ValueLists {
+    private ValueLists() {}
+
+    /** Those by which it takes only the rows in a list. */
+    static Stream<String> takenBy(Expression condition) {
+        return columns(condition, true);
+    }
+
+    /** Those by which it takes all rows but the ones in a list. */
+    public static Stream<String> sparedBy(Expression condition) {
+        return columns(condition, false);
+    }
+
+    private static Stream<String> columns(Expression test, boolean counts) {
+        if (counts && (test instanceof In || test instanceof InSet)) {
+            return Trees.list(test.references().toSeq()).stream().map(Attribute::name);
+        }
+        return Trees.list(test.children()).stream().flatMap(part -> columns(part, counts != (test instanceof Not)));
+    }
+}
