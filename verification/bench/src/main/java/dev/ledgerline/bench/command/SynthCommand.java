@@ -6,6 +6,7 @@ import dev.ledgerline.bench.model.Arrivals;
 import dev.ledgerline.bench.model.TableSpec;
 import dev.ledgerline.bench.model.Windows;
 import dev.ledgerline.bench.parts.Timing;
+import dev.ledgerline.bench.synth.Crew;
 import dev.ledgerline.bench.synth.Synthesizer;
 import dev.ledgerline.command.ColumnNames;
 import dev.ledgerline.command.LocalOptions;
@@ -58,12 +59,22 @@ public final class SynthCommand extends ReportingCommand {
                     "Those that plans have been using, whose indexes are stored too; '' for none (default: those that bench asks for).")
     private @Nullable String usedColumns;
 
+    @Option(names = "--shard", paramLabel = "I", description = "This process, from 0 (default: 0).")
+    private int shard;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "How many write the table together, all with the same options (default: 1).")
+    private int shards = 1;
+
     @Mixin
     private LocalOptions local = new LocalOptions();
 
     @Override
     public Integer call() {
         TableSpec spec = shape.spec(files);
+        Crew crew = new Crew(shard, shards);
         if (retention.toDays() <= Arrivals.DAYS) {
             throw LedgerlineException.badRequest("--retention must cover the " + Arrivals.DAYS
                     + " days of history. Shorten it afterwards with `alter`.");
@@ -72,8 +83,12 @@ public final class SynthCommand extends ReportingCommand {
                 ? Synthesizer.queriedColumns(spec)
                 : usedColumns.isEmpty() ? List.of() : ColumnNames.of(List.of(usedColumns));
         try (Resources resources = local.open()) {
-            double seconds =
-                    Timing.seconds(() -> Synthesizer.write(spec, used, store.location(), table, retention, resources));
+            double seconds = Timing.seconds(
+                    () -> Synthesizer.write(spec, used, crew, store.location(), table, retention, resources));
+            if (!crew.commits()) {
+                Lines.print(out(), "Wrote this shard's part of %s, in %.1f s", table, seconds);
+                return 0;
+            }
             Lines.print(
                     out(),
                     "Wrote %s: %,d live files and %,d removal records at version %d, in %.1f s",

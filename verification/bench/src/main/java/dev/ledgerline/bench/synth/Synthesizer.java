@@ -34,6 +34,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -51,11 +52,6 @@ public final class Synthesizer {
 
     /** Twice its size, since a pass of the sort holds its input and its output. */
     private static final int SPILLED_BYTES_PER_KEY = 10;
-
-    private record WindowRuns(
-            List<RunRef> adds, List<RunRef> deadRows, List<Rows> deadPositions, List<RunRef> dropped) {
-        static final WindowRuns NONE = new WindowRuns(List.of(), List.of(), List.of(), List.of());
-    }
 
     private final Shipments table;
     private final Windows windows;
@@ -88,37 +84,44 @@ public final class Synthesizer {
 
     /** With the indexes of a table that has been serving the analysts. */
     public static void write(TableSpec spec, String store, String name, Duration retention, Resources resources) {
-        write(spec, queriedColumns(spec), store, name, retention, resources);
+        write(spec, queriedColumns(spec), Crew.ALONE, store, name, retention, resources);
     }
 
     public static void write(
-            TableSpec spec, List<String> indexed, String store, String name, Duration retention, Resources resources) {
-        try (Progress progress = Progress.start("Writing " + name, spec.rows() + spec.removed(), "rows")) {
+            TableSpec spec,
+            List<String> indexed,
+            Crew crew,
+            String store,
+            String name,
+            Duration retention,
+            Resources resources) {
+        long rows = (spec.rows() + spec.removed()) / crew.shards();
+        try (Progress progress = Progress.start("Writing " + name, rows, "rows")) {
             Store root = Stores.open(store, resources);
-            new Synthesizer(spec, indexed, progress::add).write(root, name, retention, resources);
-            new Inventory(root, name).take();
+            Synthesizer synthesizer = new Synthesizer(spec, indexed, progress::add);
+            if (crew.commits()) {
+                synthesizer.write(crew, root, name, retention, resources);
+                new Inventory(root, name).take();
+            } else {
+                synthesizer.help(crew, root, name, resources);
+            }
         }
     }
 
-    private void write(Store root, String name, Duration retention, Resources resources) {
+    private void write(Crew crew, Store root, String name, Duration retention, Resources resources) {
         TableDefinition definition = table.spec()
                 .definition()
                 .withRetention(retention)
                 .withProperties(Map.of(TableProperties.REQUIRE_FILES, "false"));
         TableSeeder seeder = TableSeeder.create(root, resources, name, definition, createdAt);
-        // Without a cache, which would fill the local disk with what is not read again.
-        Runs runs = new Runs(Catalog.placementOf(root, name).logFolder(Stores.open(root.location())), resources);
-        Storage cached = Storage.in(Catalog.placementOf(root, name).logFolder(root), resources);
-        long bornSlot = seeder.bornSlot();
-        try (Threads threads =
-                new Threads("synth", threadCount(root, resources.disk().capBytes()))) {
-            List<Future<WindowRuns>> written = windows.all().stream()
-                    .map(window -> threads.submit(
-                            () -> index(writeRuns(window, new RunGenerator(table, runs, bornSlot, progress)), cached)))
-                    .toList();
+        Store folder = Catalog.placementOf(root, name).folder(root);
+        crew.begin(folder, job(), seeder.bornSlot());
+        try (Threads threads = threads(root, resources)) {
+            Map<Integer, Future<WindowRuns>> own = start(crew, threads, root, name, seeder.bornSlot(), resources);
             WindowRuns previous = WindowRuns.NONE;
-            for (int index = 0; index < written.size(); index++) {
-                WindowRuns next = Threads.await(written.get(index));
+            for (int index = 0; index < windows.all().size(); index++) {
+                Future<WindowRuns> written = own.get(index);
+                WindowRuns next = written == null ? crew.collect(folder, index) : Threads.await(written);
                 commit(previous, next, windows.all().get(index).to(), seeder);
                 previous = next;
             }
@@ -126,6 +129,42 @@ public final class Synthesizer {
         }
         seeder.adopt(indexed);
         seeder.finish();
+        crew.end(folder);
+    }
+
+    private void help(Crew crew, Store root, String name, Resources resources) {
+        long bornSlot = crew.join(root, name, job());
+        Store folder = Catalog.placementOf(root, name).folder(root);
+        try (Threads threads = threads(root, resources)) {
+            start(crew, threads, root, name, bornSlot, resources)
+                    .forEach((index, written) -> crew.handIn(folder, index, Threads.await(written)));
+        }
+    }
+
+    private String job() {
+        return table.spec() + " with the indexes "
+                + indexed.stream().map(IndexedColumn::id).toList();
+    }
+
+    private Threads threads(Store root, Resources resources) {
+        return new Threads("synth", threadCount(root, resources.disk().capBytes()));
+    }
+
+    /** This shard's windows, in order. */
+    private Map<Integer, Future<WindowRuns>> start(
+            Crew crew, Threads threads, Store root, String name, long bornSlot, Resources resources) {
+        // Without a cache, which would fill the local disk with what is not read again.
+        Runs runs = new Runs(Catalog.placementOf(root, name).logFolder(Stores.open(root.location())), resources);
+        Storage cached = Storage.in(Catalog.placementOf(root, name).logFolder(root), resources);
+        Map<Integer, Future<WindowRuns>> written = new TreeMap<>();
+        IntStream.range(0, windows.all().size()).filter(crew::writes).forEach(index -> {
+            Window window = windows.all().get(index);
+            written.put(
+                    index,
+                    threads.submit(
+                            () -> index(writeRuns(window, new RunGenerator(table, runs, bornSlot, progress)), cached)));
+        });
+        return written;
     }
 
     private void commit(WindowRuns previous, WindowRuns next, long position, TableSeeder seeder) {

@@ -3,6 +3,7 @@ package dev.ledgerline.bench.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.History;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.Observation;
@@ -17,6 +18,7 @@ import dev.ledgerline.command.Product;
 import dev.ledgerline.s3.S3Server;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,7 +140,7 @@ class BenchCommandTest {
     void theJobRunsOnS3() throws IOException {
         String store = S3Server.shared().newLocation();
         product.environment().putAll(S3Server.shared().environment());
-        product.output("synth", "shipments", "--store", store, "--files", "20k", "--layout", "hashed");
+        Threads.forEach("synth", 2, 2, shard -> synthesize(store, "--shards=2", "--shard=" + shard));
 
         assertThat(job("--store=" + store, "--in-place")).contains("Merge of", "store put", "answers are right");
         assertThat(product.output("bench", "rewind", "--store=" + store)).contains("Deleted");
@@ -208,6 +210,14 @@ class BenchCommandTest {
 
         assertThat(refusal.status()).isEqualTo(2);
         assertThat(refusal.err()).contains("--columns must be from 3");
+    }
+
+    private void synthesize(String store, String shards, String shard) {
+        try {
+            product.output("synth", "shipments", "--store", store, "--files=20k", "--layout=hashed", shards, shard);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private String historyOfOnePlan(String name, History.Header run, Fingerprint answer) {
