@@ -86,7 +86,6 @@ final class S3Clients {
                     // A retry inside the SDK would hide that a refused create may have met its own first attempt.
                     settings.retryStrategy(AwsRetryStrategy.doNotRetry());
                     settings.addExecutionInterceptor(new SharedXmlParsers());
-                    settings.addExecutionInterceptor(new ListedObjects());
                     settings.addExecutionInterceptor(SignedRead.capturing(http));
                     encryption.ifPresent(settings::addExecutionInterceptor);
                 })
