@@ -220,6 +220,19 @@ public final class Head {
         check.requireMilestone(state, reached -> reached.slot() >= state.slot());
     }
 
+    /**
+     * For background work on a remote store: takes in the slots that the sequencer has confirmed, without a proof, so no
+     * answer may rest on them. Returns false if it gave no word.
+     */
+    public boolean keepUp() {
+        TableState known = peek();
+        if (!storage.store().isRemote() || !liveness.isInForce(known.sequencer()) || check.isStopped()) {
+            return false;
+        }
+        long last = leads(known) ? ownWord() : sequencersWord.applyAsLong(known);
+        return last >= 0 && peek().slot() >= last;
+    }
+
     /** Reads the log unless that has been done. Callers that come during the first reading need no second one. */
     public void load() {
         probes.alone("reading the log", () -> {});

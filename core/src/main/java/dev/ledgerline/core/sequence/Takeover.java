@@ -31,6 +31,9 @@ public final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
     private static final int WORTH_PRUNING = 32;
 
+    /** Before a quiet table falls asleep, since a listing of all tables passes over what it leaves. */
+    private static final Duration PRUNE_AFTER = Duration.ofSeconds(5);
+
     private final Storage storage;
     private final Log log;
     private final Head head;
@@ -182,17 +185,27 @@ public final class Takeover {
 
     /** Records how far the log has reached, if this process leads and the log has moved. The first copy of a term states its fence. */
     public void recordMilestone() {
-        TableState state = head.peek();
-        if (leadership.leads(state) && !(state.hasTenure() && state.endsWithFence())) {
-            head.check().recordMilestone(state);
+        if (addMilestone()) {
+            head.check().pruneMilestones();
         }
+    }
+
+    private boolean addMilestone() {
+        TableState state = head.peek();
+        boolean isDue = leadership.leads(state) && !(state.hasTenure() && state.endsWithFence());
+        if (isDue) {
+            head.check().addMilestone(state);
+        }
+        return isDue;
     }
 
     /** The same for background work, which spares a busy log the requests. */
     public void tendMilestones() {
-        if (SecondRecord.after(head.peek(), log).wantsMilestone(head.sinceLastMove())) {
-            recordMilestone();
-        } else if (log.milestones().unpruned() >= WORTH_PRUNING) {
+        Duration quiet = head.sinceLastMove();
+        if (SecondRecord.after(head.peek(), log).wantsMilestone(quiet)) {
+            addMilestone();
+        }
+        if (log.milestones().unpruned() >= WORTH_PRUNING || quiet.compareTo(PRUNE_AFTER) >= 0) {
             head.check().pruneMilestones();
         }
     }

@@ -243,7 +243,9 @@ public final class Maintenance implements AutoCloseable {
     private Duration follow(OpenTable table) {
         TableLog log = table.log();
         long versionBefore = log.head().peek().version();
-        ledger.follow(table);
+        if (!table.maintenance().keepUp()) {
+            ledger.follow(table);
+        }
         TableState state = log.head().peek();
         if (state.version() - versionBefore > MANY_COMMITS && !log.head().leads(state)) {
             return Duration.ZERO;

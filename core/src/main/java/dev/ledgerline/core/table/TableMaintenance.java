@@ -42,6 +42,7 @@ final class TableMaintenance {
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration AUDITS_APART = Duration.ofSeconds(2);
     private static final Duration IDLE_AUDITS_APART = Duration.ofSeconds(10);
+    private static final Duration MOVING_WITHIN = Duration.ofMillis(500);
     private static final Duration CHECK_ROOT_EVERY = Duration.ofSeconds(30);
     private static final Duration ABANDONED_AFTER = Duration.ofMinutes(5);
     private static final Duration QUIET_FOR_HANDOVER = Duration.ofMillis(500);
@@ -65,6 +66,7 @@ final class TableMaintenance {
     /** Where the log stood when a takeover last found the store full. */
     private volatile long fullAtSlot = Long.MIN_VALUE;
 
+    private volatile long keptUpSlot = -1;
     private volatile long auditedSlot = -1;
     private volatile long auditedNanos;
     private volatile boolean hasSlept;
@@ -162,6 +164,23 @@ final class TableMaintenance {
         });
     }
 
+    /**
+     * Follows by the sequencer's word alone, and returns whether that will do. It does while the log moves, since each write
+     * has asked the store all that a read would.
+     */
+    boolean keepUp() {
+        return round("following", () -> {
+            long before = keptUpSlot;
+            if (table.log().hasBeenSilentFor(Duration.ZERO) || !table.head().keepUp()) {
+                return false;
+            }
+            TableState state = table.served(table.head().peek());
+            keptUpSlot = state.slot();
+            return !state.upkeep().hasDiverged()
+                    && (state.slot() != before || table.head().sinceLastMove().compareTo(MOVING_WITHIN) < 0);
+        });
+    }
+
     void tendMilestones() {
         table.takeover().tendMilestones();
     }
@@ -173,9 +192,9 @@ final class TableMaintenance {
     /** Looks for lost slots, if it is time to. However many logs stand still, few are audited each second. */
     void audit(int openTables, boolean areFewAwake) {
         TableState state = table.head().peek();
-        // Among many tables a follower leaves it to the sequencer, whose findings end the term.
-        boolean isUrgent =
-                state.slot() != auditedSlot && (areFewAwake || table.head().leads(state));
+        // Where listings cost, a follower leaves it to the sequencer, whose findings end the term.
+        boolean isUrgent = state.slot() != auditedSlot
+                && ((areFewAwake && !root.isRemote()) || table.head().leads(state));
         auditEvery(isUrgent ? AUDITS_APART : idleAuditsApart(openTables));
     }
 

@@ -25,7 +25,7 @@ final class UpkeepSchedule {
     private static final Duration READ_AGAIN_AFTER = Duration.ofDays(1);
 
     private static final Duration FIRST_RETRY = Duration.ofMinutes(1);
-    private static final Duration NOTES_APART = Duration.ofSeconds(5);
+    private static final Duration NOTES_APART = Duration.ofSeconds(30);
     private static final Duration WORKERS_WAIT_FOR = Duration.ofSeconds(30);
     private static final int TABLES_PER_STEP = 16;
     private static final int READ_AT_ONCE = 4;

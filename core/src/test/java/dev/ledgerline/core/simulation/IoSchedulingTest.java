@@ -72,6 +72,14 @@ class IoSchedulingTest {
     }
 
     @Test
+    void theSlotsOfAQuietLogAreSentAgainOnlyIfTheyAreSlow() {
+        run(() -> callLog(Kind.SLOT, 5, 200, () -> distant(50, 140)));
+
+        assertThat(io.hedges()).isLessThan(io.calls() * 2 / 5);
+        assertThat(percentile(99)).isLessThan(140);
+    }
+
+    @Test
     void slotsAreSentOnceWhereTimesDoNotVary() {
         run(() -> callLog(Kind.SLOT, 50, 20, () -> 50 + random.nextInt(5)));
 

@@ -44,6 +44,38 @@ class SequencerProofTest {
     }
 
     @Test
+    void aLogIsFollowedWithoutTheStoreOnlyWhileItMoves() {
+        sequencer.append(1);
+        List<StoreStep> ofFollower = follower.store.recordSteps();
+        List<StoreStep> ofSequencer = sequencer.store.recordSteps();
+
+        assertThat(follower.table().maintenance().keepUp()).isTrue();
+        assertThat(sequencer.table().maintenance().keepUp()).isTrue();
+        assertThat(follower.table().log().head().peek().version()).isEqualTo(3);
+        assertThat(ofFollower).isEmpty();
+        assertThat(ofSequencer).isEmpty();
+
+        cluster.clock.advance(Duration.ofMillis(500));
+        assertThat(follower.table().maintenance().keepUp()).isFalse();
+        assertThat(sequencer.table().maintenance().keepUp()).isFalse();
+    }
+
+    @Test
+    void aFollowerOfABusyLogAuditsItEveryTenSeconds() {
+        sequencer.append(1);
+        follower.ledger.follow();
+        List<StoreStep> steps = follower.store.recordSteps();
+
+        cluster.clock.advance(Duration.ofSeconds(3));
+        follower.table().maintenance().audit(1, true);
+        assertThat(steps).isEmpty();
+
+        cluster.clock.advance(Duration.ofSeconds(7));
+        follower.table().maintenance().audit(1, true);
+        assertThat(steps).anyMatch(Kind.LIST.of("lost/"));
+    }
+
+    @Test
     void aTakeoverWhileTheQuestionIsOnItsWayIsFound() {
         follower.proofLink = delivery -> {
             cluster.start().append(1);

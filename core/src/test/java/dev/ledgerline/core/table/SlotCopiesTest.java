@@ -527,6 +527,21 @@ class SlotCopiesTest {
     }
 
     @Test
+    void aLoneCommitsCopyIsPrunedOnlyAfterFiveQuietSeconds() {
+        Node node = cluster.startRemote("a");
+        node.append(2);
+        List<StoreStep> steps = node.store.recordSteps();
+
+        cluster.clock.advance(Duration.ofSeconds(1));
+        node.table().maintenance().tendMilestones();
+        assertThat(steps).anyMatch(step -> step.kind() == Kind.CREATE).noneMatch(step -> step.kind() == Kind.LIST);
+
+        cluster.clock.advance(Duration.ofSeconds(4));
+        node.table().maintenance().tendMilestones();
+        assertThat(cluster.copies()).hasSize(1);
+    }
+
+    @Test
     void aDropLeavesOnlyTheCopyOfItsSeal() {
         Node node = cluster.start("a");
         node.append(3);

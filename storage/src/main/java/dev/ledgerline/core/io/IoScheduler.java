@@ -68,6 +68,7 @@ public final class IoScheduler {
     private final HedgeBudget twinBudget;
     private final HedgeBudget sharedHedgeBudget;
     private final ByteBudget byteBudget;
+    private final WriteRates slotRates;
     private final Map<Kind, Latencies> ofLog = new EnumMap<>(Kind.class);
     private final Map<Kind, Latencies> ofForeground = new EnumMap<>(Kind.class);
     private final LongAdder calls = new LongAdder();
@@ -85,6 +86,7 @@ public final class IoScheduler {
         this.twinBudget = new HedgeBudget(platform, TWINS_PER_SECOND);
         this.sharedHedgeBudget = new HedgeBudget(platform, SHARED_HEDGES_PER_SECOND);
         this.byteBudget = new ByteBudget(platform);
+        this.slotRates = new WriteRates(platform);
         for (Kind kind : Kind.values()) {
             ofLog.put(kind, new Latencies());
             ofForeground.put(kind, new Latencies());
@@ -268,8 +270,10 @@ public final class IoScheduler {
             this.isAwaitedRead = kind == Kind.READ && ioClass == IoClass.FOREGROUND;
             this.budget = isSlot ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
-            // The quicker of two is a fifth quicker at the median, which no later copy can be.
-            this.wantsTwin = kind == Kind.SLOT && bytes <= SMALL_BYTES && latencies.varyWidely();
+            // The quicker of two is a fifth quicker at the median, which no later copy can be. A lone slot holds up
+            // only its own commit, and goes without: journal/the-bill.md has the price of each choice.
+            this.wantsTwin =
+                    kind == Kind.SLOT && slotRates.countIn(table) && bytes <= SMALL_BYTES && latencies.varyWidely();
         }
 
         /** On the caller's thread, since nobody waits for just this copy. */

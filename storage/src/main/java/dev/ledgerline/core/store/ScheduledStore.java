@@ -189,9 +189,11 @@ public final class ScheduledStore extends ForwardingStore {
         return answered(name, () -> scheduler.hedged(tableOf(name), kind, bytes, call));
     }
 
-    /** Each table has a folder at the top of the store. */
+    /** Each table has a folder at the top of the store, and one in the catalog, whose name begins with an underscore. */
     private static String tableOf(String name) {
-        return name.substring(0, Math.max(0, name.indexOf('/')));
+        int top = name.indexOf('/');
+        int second = name.startsWith("_") ? name.indexOf('/', top + 1) : -1;
+        return name.substring(0, Math.max(0, Math.max(top, second)));
     }
 
     private <T> T answered(String name, Supplier<T> call) {

@@ -12,6 +12,7 @@ import dev.ledgerline.bench.rig.Cluster;
 import dev.ledgerline.bench.rig.ClusterMember;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.Fault;
+import dev.ledgerline.bench.rig.RelayedStore;
 import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.client.LedgerlineClient;
 import java.io.PrintWriter;
@@ -75,7 +76,7 @@ public record Company(
                 if (settings.coordinators() > 1) {
                     print(
                             "Busy tables' other commits meanwhile",
-                            commitDuring(busy, Duration.ZERO, () -> failOver(cluster, busy, out)),
+                            commitDuring(busy, Duration.ZERO, () -> failOver(workspace, cluster, busy, out)),
                             out);
                 }
                 problems.addAll(busy.problems());
@@ -151,6 +152,7 @@ public record Company(
         });
         Threads.sleep(idleFor);
         double callsBefore = storeCalls(members);
+        workspace.relayedStore().ifPresent(RelayedStore::takeReport);
         Duration before = ClusterMember.cpuTimeOfAll(cluster);
         Threads.sleep(idleFor);
         double seconds = idleFor.toMillis() / 1e3;
@@ -162,6 +164,7 @@ public record Company(
                 cores,
                 members.get(0).metric("ledgerline_table_version").count());
         if (workspace.relayedStore().isPresent()) {
+            printTraffic(workspace, out);
             Lines.print(out, "Idle: each made %.1f requests a second to the store", calls / seconds / members.size());
         }
         return List.copyOf(problems);
@@ -178,7 +181,7 @@ public record Company(
     }
 
     /** Harms the coordinator that sequences the most busy tables, and commits to each of those at once. */
-    private void failOver(Cluster cluster, BusyTables busy, PrintWriter out) {
+    private void failOver(Workspace workspace, Cluster cluster, BusyTables busy, PrintWriter out) {
         Map<String, List<Integer>> bySequencer = busy.bySequencer();
         List<ClusterMember> members = ClusterMember.allOf(cluster);
         List<List<Integer>> shares = members.stream()
@@ -189,10 +192,16 @@ public record Company(
                 out,
                 "Busy tables by sequencer: %s",
                 shares.stream().map(List::size).toList());
+        workspace.relayedStore().ifPresent(RelayedStore::takeReport);
         print(
                 "Failover of " + most.size() + " busy tables",
                 busy.commitAllAfter(() -> members.get(shares.indexOf(most)).harm(harm), most),
                 out);
+        printTraffic(workspace, out);
+    }
+
+    private static void printTraffic(Workspace workspace, PrintWriter out) {
+        workspace.relayedStore().ifPresent(store -> Lines.print(out, "%s", store.takeReport()));
     }
 
     private static double storeCalls(List<ClusterMember> members) {

@@ -125,7 +125,9 @@ final class RelayedConnection implements AutoCloseable {
             reply.setEntity(null);
         }
         Threads.sleepUntil(System.nanoTime() + drawnNanos);
-        relay.tally().add(new Tally.Passage(kindOf(request, reply), drawnNanos, drawnNanos, 0, 0, 0));
+        relay.tally()
+                .add(new Tally.Passage(
+                        kindOf(request, reply), RateLimits.keyOf(request.getPath()), drawnNanos, drawnNanos, 0, 0, 0));
         send(reply);
     }
 
@@ -175,6 +177,7 @@ final class RelayedConnection implements AutoCloseable {
             relay.tally()
                     .add(new Tally.Passage(
                             kindOf(request, reply),
+                            RateLimits.keyOf(request.getPath()),
                             drawnNanos,
                             heldNanos,
                             answeredNanos - sentNanos,

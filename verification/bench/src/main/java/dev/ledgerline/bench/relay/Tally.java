@@ -3,7 +3,6 @@ package dev.ledgerline.bench.relay;
 import dev.ledgerline.bench.Lines;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -13,10 +12,18 @@ final class Tally {
     /**
      * One request that the server answered.
      *
+     * @param key of its object, or the prefix of a listing
      * @param addedNanos how long it was held, apart from the time that its bytes took
      * @param serverNanos from its last byte until the server's reply began
      */
-    record Passage(String kind, long drawnNanos, long addedNanos, long serverNanos, long bytesUp, long bytesDown) {}
+    record Passage(
+            String kind,
+            String key,
+            long drawnNanos,
+            long addedNanos,
+            long serverNanos,
+            long bytesUp,
+            long bytesDown) {}
 
     private static final class Row {
         final Histogram added = new Histogram(3);
@@ -26,13 +33,8 @@ final class Tally {
         long bytesDown;
     }
 
-    // S3 Standard in us-east-1.
-    private static final double DOLLARS_PER_READ = 0.4e-6;
-    private static final double DOLLARS_PER_WRITE = 5e-6;
-
-    private static final Duration MONTH = Duration.ofDays(30);
-
     private final Map<String, Row> rows = new TreeMap<>();
+    private Bill bill = new Bill();
     private long sinceNanos = System.nanoTime();
 
     synchronized void add(Passage passage) {
@@ -40,12 +42,14 @@ final class Tally {
         row.added.recordValue(passage.addedNanos() / 1_000);
         row.error.recordValue(Math.abs(passage.addedNanos() - passage.drawnNanos()) / 1_000);
         row.server.recordValue(passage.serverNanos() / 1_000);
+        bill.add(passage.kind(), passage.key());
         row.bytesUp += passage.bytesUp();
         row.bytesDown += passage.bytesDown();
     }
 
     synchronized void clear() {
         rows.clear();
+        bill = new Bill();
         sinceNanos = System.nanoTime();
     }
 
@@ -84,27 +88,8 @@ final class Tally {
                 millis(row.error, 99),
                 millis(row.server, 50),
                 millis(row.server, 99)));
-        printBill(seconds, out);
+        bill.print(seconds, out);
         return text.toString();
-    }
-
-    /** Deletes and the server's own failures are free. */
-    private void printBill(double seconds, PrintWriter out) {
-        double reads = count("(GET|HEAD|OPTIONS)( range| 4..)?") / seconds;
-        double writes = count("(PUT|POST|LIST)( 4..)?") / seconds;
-        Lines.print(
-                out,
-                "A month of these requests at Amazon's prices: $%,.0f (%,.1f reads and %,.1f writes or listings a second)",
-                (reads * DOLLARS_PER_READ + writes * DOLLARS_PER_WRITE) * MONTH.toSeconds(),
-                reads,
-                writes);
-    }
-
-    private long count(String kinds) {
-        return rows.entrySet().stream()
-                .filter(row -> row.getKey().matches(kinds))
-                .mapToLong(row -> row.getValue().added.getTotalCount())
-                .sum();
     }
 
     private static double millis(Histogram micros, double percentile) {

@@ -77,12 +77,17 @@ class RelayTest {
     @Test
     void theBillCountsAbsentObjectsButNeitherDeletesNorSlowDowns() {
         Tally tally = new Tally();
-        Stream.of("DELETE", "GET 503", "PUT 503").forEach(kind -> tally.add(new Tally.Passage(kind, 0, 0, 0, 0, 0)));
+        Stream.of("DELETE", "GET 503", "PUT 503")
+                .forEach(kind -> tally.add(new Tally.Passage(kind, "", 0, 0, 0, 0, 0)));
         assertThat(tally.report(1)).contains("$0 (");
 
         Stream.of("GET 404", "GET range", "PUT", "LIST")
-                .forEach(kind -> tally.add(new Tally.Passage(kind, 0, 0, 0, 0, 0)));
+                .forEach(kind -> tally.add(new Tally.Passage(kind, "", 0, 0, 0, 0, 0)));
         assertThat(tally.report(1)).contains("$28 (2.0 reads and 2.0 writes");
+
+        Stream.of("store/a/log/001", "store/b/log/002", "store/a/_synth/round-trips-1/2")
+                .forEach(key -> tally.add(new Tally.Passage("PUT", key, 0, 0, 0, 0, 0)));
+        assertThat(tally.report(1)).contains("$54 (").containsPattern("PUT +2.0 +25.9  \\*/log/#");
     }
 
     @Test
