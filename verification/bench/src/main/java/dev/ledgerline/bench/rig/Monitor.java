@@ -107,7 +107,7 @@ public final class Monitor implements AutoCloseable {
                     session.nowMicros() / 1_000_000,
                     cluster.residentBytes(),
                     cluster.localDiskBytes(),
-                    census.storedBytes(),
+                    census.storedBytes(""),
                     census.writtenBytes(),
                     info.runs(),
                     info.version() - info.lastCheckpoint(),

@@ -43,8 +43,15 @@ final class StoreCensus {
         sizes = present;
     }
 
-    long storedBytes() {
-        return sizes.values().stream().mapToLong(Long::longValue).sum();
+    long objects() {
+        return sizes.size();
+    }
+
+    long storedBytes(String prefix) {
+        return sizes.entrySet().stream()
+                .filter(object -> object.getKey().startsWith(prefix))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     long writtenBytes() {

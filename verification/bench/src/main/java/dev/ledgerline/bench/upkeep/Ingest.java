@@ -74,11 +74,15 @@ final class Ingest {
         return files;
     }
 
-    void commit(long number, List<LocalFile> files) {
+    /** Returns how many seconds the commit took, once its files were stored. */
+    double commit(long number, List<LocalFile> files) {
         folder.publish(files);
+        long began = System.nanoTime();
         long version = table.commit(Actions.of(LocalFile.entries(files), List.of()));
+        double seconds = (System.nanoTime() - began) / 1e9;
         model.appended(version, Digest.ofNew(number * ROWS_PER_COMMIT, ROWS_PER_COMMIT));
         acknowledged.add(number);
+        return seconds;
     }
 
     /** An event whose commit has been acknowledged, on average that many commits ago. There must be one. */

@@ -11,6 +11,7 @@ import dev.ledgerline.bench.rig.Cluster;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.Fault;
 import dev.ledgerline.bench.rig.FaultSchedule;
+import dev.ledgerline.bench.rig.Footprint;
 import dev.ledgerline.bench.rig.Workspace;
 import dev.ledgerline.bench.rows.Shipments;
 import dev.ledgerline.client.LedgerlineClient;
@@ -30,13 +31,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -54,7 +53,7 @@ public final class UpkeepRun {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final int WRITING_THREADS = 3;
     private static final int COMMITS_IN_FLIGHT = 20;
-    private static final int SHOWN_PERIODS = 10;
+    private static final int SHOWN_PERIODS = 30;
 
     /**
      * The load.
@@ -80,7 +79,7 @@ public final class UpkeepRun {
     private final Ingest ingest;
     private final Corrections corrections;
     private final Auditor auditor;
-    private final List<Long> smallFiles = new CopyOnWriteArrayList<>();
+    private final Timeline timeline;
     private final Map<String, List<Double>> seconds = new ConcurrentSkipListMap<>();
     private final long startNanos;
     private volatile double writingSeconds;
@@ -98,6 +97,7 @@ public final class UpkeepRun {
         corrections = new Corrections(client, table, model, random -> ingest.recentEvent(random, meanCommits));
         auditor = new Auditor(table, folder, engine);
         ingest.commit(0, ingest.write(engine, 0));
+        timeline = new Timeline(out);
         startNanos = System.nanoTime();
     }
 
@@ -107,7 +107,7 @@ public final class UpkeepRun {
                 LedgerlineClient client = LedgerlineClient.connect(cluster.urls());
                 Engine engine = Engine.open()) {
             UpkeepRun run = new UpkeepRun(cluster, client, engine, settings, out);
-            run.load();
+            run.load(workspace);
             List<String> faults = run.settle();
             faults.forEach(fault -> Lines.print(out, "WRONG: %s", fault));
             if (faults.isEmpty()) {
@@ -128,7 +128,7 @@ public final class UpkeepRun {
                         UpkeepSettings.TARGET_FILE_SIZE, Long.toString(settings.targetFileBytes)));
     }
 
-    private void load() {
+    private void load(Workspace workspace) {
         try (Threads threads = new Threads("load");
                 FaultSchedule faults = new FaultSchedule(
                         cluster,
@@ -139,8 +139,11 @@ public final class UpkeepRun {
                         startNanos)) {
             List<Future<?>> actors = new ArrayList<>();
             actors.add(threads.run(this::keepWorkers));
+            actors.add(threads.run(() -> every(Duration.ofSeconds(1), () -> timeline.saw(table.upkeep()))));
             actors.add(threads.run(() -> every(
-                    Duration.ofSeconds(1), () -> smallFiles.add(table.upkeep().smallFiles()))));
+                    settings.duration.dividedBy(SHOWN_PERIODS),
+                    () -> timeline.endPeriod(
+                            secondsSince(startNanos), table.upkeep().bytes(), Footprint.of(cluster, workspace)))));
             IntStream.rangeClosed(1, WRITING_THREADS)
                     .forEach(first -> actors.add(threads.run(() -> write(first, threads))));
             if (settings.corrects) {
@@ -162,14 +165,6 @@ public final class UpkeepRun {
                     kills(1).size(),
                     faults.await().size());
         }
-        int period = Math.max(1, smallFiles.size() / SHOWN_PERIODS);
-        Lines.print(
-                out,
-                "Most small files, by periods of %d s: %s",
-                period,
-                IntStream.range(0, smallFiles.size() / period)
-                        .mapToObj(i -> Collections.max(smallFiles.subList(i * period, (i + 1) * period)))
-                        .toList());
         seconds.forEach((name, times) -> {
             List<Double> sorted = times.stream().sorted().toList();
             Lines.print(
@@ -195,7 +190,7 @@ public final class UpkeepRun {
                 Threads.sleepUntil(startNanos
                         + TimeUnit.SECONDS.toNanos(number * Ingest.FILES_PER_COMMIT) / settings.filesPerSecond);
                 List<LocalFile> files = ingest.write(engine, number);
-                commits.add(threads.run(() -> ingest.commit(number, files)));
+                commits.add(threads.run(() -> timeline.committed(ingest.commit(number, files))));
                 if (commits.size() > COMMITS_IN_FLIGHT) {
                     Threads.await(commits.remove(0));
                 }

@@ -68,6 +68,7 @@ class BenchCommandTest {
 
         assertThat(report)
                 .contains("Killed: 1 workers, 1 sequencers", "versions were right")
+                .containsPattern("commit p50 ms p99 ms\\R(.*\\R)+( +\\d+){11}\\R")
                 .doesNotContain("packing wrote 0.00");
     }
 
