@@ -35,13 +35,14 @@ import dev.ledgerline.core.write.commit.CommitRequest;
 import dev.ledgerline.core.write.commit.Handles;
 import dev.ledgerline.core.write.commit.KeySearch;
 import dev.ledgerline.core.write.commit.ReadCheck;
+import dev.ledgerline.core.write.merge.FoldWait;
+import dev.ledgerline.core.write.merge.Folds;
 import dev.ledgerline.core.write.merge.FormerMerges;
 import dev.ledgerline.core.write.merge.MergeObjects;
 import dev.ledgerline.core.write.merge.MergePlan;
 import dev.ledgerline.core.write.merge.MergeTracker;
 import dev.ledgerline.core.write.merge.OpeningSearch;
 import dev.ledgerline.core.write.merge.PlannedRows;
-import dev.ledgerline.core.write.merge.ResultFolder;
 import dev.ledgerline.core.write.merge.ResultIndexes;
 import dev.ledgerline.core.write.merge.Results;
 import dev.ledgerline.core.write.merge.TaskResult;
@@ -60,15 +61,17 @@ public final class Merges {
     private final Storage storage;
     private final Planner planner;
     private final Router router;
+    private final String self;
     private final Recovery recovery;
     private final MisplacedFiles misplaced;
 
-    Merges(TableLog table, Planner planner, Router router, Recovery recovery, MisplacedFiles misplaced) {
+    Merges(TableLog table, Planner planner, Router router, String self, Recovery recovery, MisplacedFiles misplaced) {
         this.misplaced = misplaced;
         this.table = table;
         this.storage = table.storage();
         this.planner = planner;
         this.router = router;
+        this.self = self;
         this.recovery = recovery;
     }
 
@@ -291,12 +294,17 @@ public final class Merges {
                     "A result's runs must be written with the merge's slot, " + merge.bornSlot() + ".");
         }
         misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
-        if (result.adds().size() == 1) {
+        TableState state = table.head().peek();
+        MergeObjects objects = new MergeObjects(storage, merge);
+        if (Folds.willTake(state, merge, result)) {
+            TaskResult found = new Results(table).lookUp(result).leftToFold();
+            return () -> objects.writeResult(task, found, inlineIds, adds -> null);
+        } else if (result.adds().size() == 1) {
             // Several runs become one as they are stored.
-            IndexAhead.ahead(storage, planner, table.head().peek(), result.adds());
+            IndexAhead.ahead(storage, planner, state, result.adds());
         }
         TaskResult found = new Results(table).lookUp(result);
-        return () -> new MergeObjects(storage, merge).writeResult(task, found, inlineIds, this::indexForAll);
+        return () -> objects.writeResult(task, found, inlineIds, this::indexForAll);
     }
 
     private ResultIndexes.@Nullable Stored indexForAll(RunRef adds) {
@@ -328,7 +336,7 @@ public final class Merges {
             return version;
         }
         if (open != null) {
-            ResultFolder.await(table, open);
+            new FoldWait(table, planner, open, self).await();
         }
         Long gathered = open == null
                         || state.sequencerAddress().isEmpty()

@@ -57,6 +57,7 @@ final class OpenTable {
     private final Store root;
     private final Recovery recovery;
     private final Router router;
+    private final String self;
     private final Feed feed;
     private final FindingsCount findings = new FindingsCount();
     private final EarlyLookup earlyLookup;
@@ -94,6 +95,7 @@ final class OpenTable {
         this.packer = jobs.packer();
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs, findings));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
+        this.self = peers.self();
         this.router = new Router(table, peers, members, probe, proof, currentLeader, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         SequencerProof.attach(
@@ -180,7 +182,7 @@ final class OpenTable {
     }
 
     Merges merges(TableLog pinned) {
-        return new Merges(pinned, planner, router, recovery, new MisplacedFiles(root, pinned));
+        return new Merges(pinned, planner, router, self, recovery, new MisplacedFiles(root, pinned));
     }
 
     /** About the heap that it holds now, outside the cache. */

@@ -13,6 +13,7 @@ import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.upkeep.checkpoint.Previews;
 import dev.ledgerline.core.upkeep.compaction.Compactor.Size;
+import dev.ledgerline.core.write.merge.FinishedTasks;
 import dev.ledgerline.core.write.merge.Fold;
 import dev.ledgerline.core.write.merge.Folds;
 import dev.ledgerline.core.write.merge.MergeObjects;
@@ -51,6 +52,7 @@ final class UpcomingRuns {
     private final Storage storage;
     private final Router router;
     private final String self;
+    private final FinishedTasks finished;
     private final Preview small;
     private final Preview large;
 
@@ -62,7 +64,8 @@ final class UpcomingRuns {
 
     private long nextListingNanos;
 
-    UpcomingRuns(TableLog table, Router router, String self) {
+    UpcomingRuns(TableLog table, Router router, String self, FinishedTasks finished) {
+        this.finished = finished;
         this.storage = table.storage();
         this.router = router;
         this.self = self;
@@ -112,23 +115,36 @@ final class UpcomingRuns {
         results.keySet().removeIf(id -> state.merge(id).isEmpty());
         folds.keySet().removeIf(id -> state.merge(id).isEmpty());
         if (storage.platform().nanoTime() - nextListingNanos >= 0) {
-            int before = results.values().stream().mapToInt(Map::size).sum();
+            long before = countLandingAsTheyAre(state);
             state.merges().forEach(this::list);
             state.merges().forEach(this::listFolds);
-            boolean areComing = results.values().stream().mapToInt(Map::size).sum() > before;
+            boolean areComing = countLandingAsTheyAre(state) > before;
             nextListingNanos =
                     storage.platform().nanoTime() + (areComing ? LIST_EVERY_WHILE_RESULTS_COME : LIST_EVERY).toNanos();
         }
-        List<Fold> made = folds.values().stream()
-                .flatMap(byGroup -> byGroup.values().stream())
-                .toList();
-        Set<RunRef> folded = made.stream().flatMap(fold -> fold.inputs().runs()).collect(Collectors.toSet());
         return Stream.concat(
-                        made.stream().map(fold -> TaskResult.of(fold.outputs())),
-                        results.values().stream()
-                                .flatMap(byTask -> byTask.values().stream())
-                                .filter(result -> !result.change().runs().allMatch(folded::contains)))
+                        folds.values().stream()
+                                .flatMap(byGroup -> byGroup.values().stream())
+                                .map(fold -> TaskResult.of(fold.outputs())),
+                        state.merges().stream().flatMap(this::landingAsTheyAre))
                 .toList();
+    }
+
+    private long countLandingAsTheyAre(TableState state) {
+        return state.merges().stream().flatMap(this::landingAsTheyAre).count();
+    }
+
+    /** One that awaits its fold counts only once that has come without it. */
+    private Stream<TaskResult> landingAsTheyAre(Entry.MergeOpened merge) {
+        Map<Integer, Fold> made = folds.getOrDefault(merge.id(), Map.of());
+        Set<RunRef> folded = made.values().stream().flatMap(fold -> fold.inputs().runs()).collect(Collectors.toSet());
+        Set<Integer> settled = made.keySet().stream()
+                .flatMap(group -> new Folds(storage, merge).tasksOf(group).stream())
+                .collect(Collectors.toSet());
+        return results.getOrDefault(merge.id(), Map.of()).entrySet().stream()
+                .filter(each -> !each.getValue().awaitsFold() || settled.contains(each.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(result -> !result.change().runs().allMatch(folded::contains));
     }
 
     private void listFolds(Entry.MergeOpened merge) {
@@ -136,7 +152,7 @@ final class UpcomingRuns {
         Folds stored = new Folds(storage, merge);
         if (stored.mayHaveMoreThan(
                 known.size(), results.getOrDefault(merge.id(), Map.of()).keySet())) {
-            stored.list().forEach(group -> known.computeIfAbsent(group, stored::read));
+            stored.list().folded().forEach(group -> known.computeIfAbsent(group, stored::read));
         }
     }
 
@@ -146,8 +162,9 @@ final class UpcomingRuns {
             return;
         }
         MergeObjects objects = new MergeObjects(storage, merge.id());
-        List<Integer> fresh = objects.finishedTasks(merge.tasks()).stream()
+        List<Integer> fresh = finished.of(merge, LIST_EVERY_WHILE_RESULTS_COME).stream()
                 .filter(task -> !known.containsKey(task))
+                .sorted()
                 .toList();
         TaskResult[] read = new TaskResult[fresh.size()];
         storage.resources()
@@ -159,10 +176,7 @@ final class UpcomingRuns {
     /** Without its findings and inline runs, which need no fetching and would take memory for as long as the merge is open. */
     private static TaskResult stored(TaskResult result) {
         Change all = result.change();
-        return new TaskResult(
-                new Change(stored(all.adds()), stored(all.removes()), all.dataChange(), all.digest()),
-                null,
-                result.indexes());
+        return result.reducedTo(new Change(stored(all.adds()), stored(all.removes()), all.dataChange(), all.digest()));
     }
 
     private static List<RunRef> stored(List<RunRef> runs) {

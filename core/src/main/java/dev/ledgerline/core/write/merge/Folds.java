@@ -7,6 +7,9 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.sort.Change;
+import java.util.function.IntFunction;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -17,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** One merge's {@link Fold}s in the store, one for each fixed group of tasks. They can all be done without. Thread-safe. */
 public final class Folds {
     /** Fewer runs are left to compaction. */
-    static final int FEWEST_RUNS = 8;
+    private static final int FEWEST_RUNS = 8;
 
     private static final Logger LOG = LoggerFactory.getLogger(Folds.class);
 
@@ -47,6 +50,19 @@ public final class Folds {
                 && coming + state.files().refs().stream().filter(Folds::isSmall).count() > MOST_SMALL_RUNS;
     }
 
+    /** Whether a result that is handed in now will be folded, so that nobody need index or fetch it. */
+    public static boolean willTake(TableState state, RunId merge, Change result) {
+        return result.adds().size() == 1
+                && isSmall(result.adds().get(0))
+                && state.merge(merge).filter(open -> open.tasks() >= FEWEST_RUNS).isPresent()
+                && areNeeded(state);
+    }
+
+    static List<RunRef> worthFolding(List<RunRef> runs) {
+        List<RunRef> small = runs.stream().filter(Folds::isSmall).toList();
+        return small.size() < FEWEST_RUNS ? List.of() : small;
+    }
+
     static boolean isSmall(RunRef run) {
         return Indexes.isWorthIndexing(run) && !Indexes.areStored(run);
     }
@@ -55,7 +71,7 @@ public final class Folds {
         return merge.tasks() < FEWEST_RUNS ? 0 : (merge.tasks() + MOST_TASKS - 1) / MOST_TASKS;
     }
 
-    List<Integer> tasksOf(int group) {
+    public List<Integer> tasksOf(int group) {
         return IntStream.range(group * merge.tasks() / groups(), (group + 1) * merge.tasks() / groups())
                 .boxed()
                 .toList();
@@ -70,37 +86,53 @@ public final class Folds {
     }
 
     /** Whether this caller is the first to take a group on. Only the work that is spared rests on that. */
-    boolean claim(int group) {
-        return Envelope.WITNESS.create(storage.store(), merge.id().objectName(CLAIM + group), "");
+    boolean claim(int group, String address) {
+        return Envelope.WITNESS.create(storage.store(), claimOf(group), address);
+    }
+
+    /** The address of the coordinator that has claimed a group. Empty if that cannot be read. */
+    String claimantOf(int group) {
+        try {
+            return Objects.requireNonNullElse(Envelope.WITNESS.read(storage.store(), claimOf(group), String.class), "");
+        } catch (CorruptException e) {
+            return "";
+        }
+    }
+
+    /** Throws {@code corrupt} if one of the tasks has no result. */
+    List<TaskResult> resultsOf(List<Integer> tasks) {
+        MergeObjects objects = new MergeObjects(storage, merge.id());
+        TaskResult[] results = new TaskResult[tasks.size()];
+        storage.fetchSideBySide(results.length, i -> {
+            TaskResult result = objects.resultAhead(tasks.get(i));
+            results[i] = result.reducedTo(result.change());
+        });
+        return List.of(results);
     }
 
     void write(int group, Fold fold) {
         Envelope.JOB.create(storage.store(), nameOf(group), fold);
     }
 
-    /** The groups that have a fold. */
-    public List<Integer> list() {
-        if (groups() == 0) {
-            return List.of();
-        }
-        Set<String> names = Set.copyOf(storage.store().list(merge.id().objectName(FOLD), "", groups()));
+    /** The groups that have a claim, and those that have a fold. */
+    public record Progress(List<Integer> claimed, List<Integer> folded) {}
+
+    public Progress list() {
+        Set<String> names = groups() == 0
+                ? Set.of()
+                : Set.copyOf(storage.store().list(merge.id().objectName(STEM), "", 2 * groups()));
+        return new Progress(groupsIn(names, this::claimOf), groupsIn(names, this::nameOf));
+    }
+
+    private List<Integer> groupsIn(Set<String> names, IntFunction<String> nameOf) {
         return IntStream.range(0, groups())
-                .filter(group -> names.contains(nameOf(group)))
+                .filter(group -> names.contains(nameOf.apply(group)))
                 .boxed()
                 .toList();
     }
 
-    /** How many claims and folds there are. */
-    int stepsTaken() {
-        return groups() == 0
-                ? 0
-                : storage.store()
-                        .list(merge.id().objectName(STEM), "", 2 * groups())
-                        .size();
-    }
-
     List<Fold> readAll() {
-        List<Integer> groups = list();
+        List<Integer> groups = list().folded();
         Fold[] folds = new Fold[groups.size()];
         storage.fetchSideBySide(folds.length, i -> folds[i] = read(groups.get(i)));
         return List.of(folds);
@@ -114,6 +146,10 @@ public final class Folds {
             LOG.debug("Some results land as they are: {}", e.detail());
             return Fold.NONE;
         }
+    }
+
+    private String claimOf(int group) {
+        return merge.id().objectName(CLAIM + group);
     }
 
     private String nameOf(int group) {

@@ -20,7 +20,10 @@ import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executors;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Does the compaction of a merge's results before they land, on every coordinator, a group of tasks at a time. That costs more
- * than all the rest of a merge, so a quick and lone one lands without it. Only speed depends on it. One thread at a time.
+ * Finds groups of a merge's results for this coordinator to fold before they land. That costs more than all the rest of a
+ * merge, so a quick and lone one lands without it. Only speed depends on it. One thread at a time.
  */
 public final class ResultFolder {
     private static final Logger LOG = LoggerFactory.getLogger(ResultFolder.class);
@@ -42,28 +45,26 @@ public final class ResultFolder {
     /** A merge that has been open for so long is waiting for its workers, and not for the coordinators. */
     private static final Duration SLOW_MERGE = Duration.ofSeconds(30);
 
+    /** Each look takes one group, so that those which become whole together go to different coordinators. */
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+
     private static final Duration LOOK_AT_SLOW_MERGE_EVERY = Duration.ofSeconds(2);
 
-    /** Longer than a fold takes on a busy coordinator. One that has died with its claim costs a commit this much. */
-    private static final Duration STANDSTILL = Duration.ofSeconds(10);
-
-    private static final int RUNS_FETCHED_AT_ONCE = 12;
-
     /** A fold waits for the store for most of its time. */
-    private static final int GROUPS_AT_ONCE = 2;
+    private static final int GROUPS_AT_ONCE = 3;
 
-    private record Group(Entry.MergeOpened merge, int number, Set<Integer> taken) {}
+    /** Among so many, the others get through the folds about as soon without the sequencer. */
+    private static final int MEMBERS_THAT_SPARE_SEQUENCER = 4;
 
     /** What this process knows of an open merge. */
     private static final class Seen {
         /** The groups that this process or another has claimed. */
-        final Set<Integer> taken = ConcurrentHashMap.newKeySet();
+        final Set<Integer> taken = new HashSet<>();
 
         final long sinceNanos;
 
-        /** It stays so, since its commit may be waiting. */
-        boolean isDue;
+        /** It stays so, since some of its results count on their folds. */
+        boolean isCrowded;
 
         Seen(long sinceNanos) {
             this.sinceNanos = sinceNanos;
@@ -72,176 +73,86 @@ public final class ResultFolder {
 
     private final TableLog table;
     private final Storage storage;
-    private final Planner planner;
+    private final String self;
+    private final FinishedTasks finished;
+    private final GroupFolder folder;
     private final Map<RunId, Seen> seen = new HashMap<>();
-
-    /** A merge of runs takes most of the memory for maintenance. Checkpoints must not queue for it behind several. */
-    private final Lock memoryTurn;
+    private final Semaphore places = new Semaphore(GROUPS_AT_ONCE);
 
     private long nextLookNanos;
 
-    public ResultFolder(TableLog table, Planner planner) {
+    public ResultFolder(TableLog table, Planner planner, String self, FinishedTasks finished) {
         this.table = table;
         this.storage = table.storage();
-        this.planner = planner;
-        this.memoryTurn = storage.platform().newLock();
+        this.self = self;
+        this.finished = finished;
+        this.folder = new GroupFolder(table, planner);
         this.nextLookNanos = storage.platform().nanoTime();
     }
 
-    /**
-     * If the table needs a merge's folds, holds its commit back for as long as the coordinators get on with them. A commit
-     * that lacks a result does not wait.
-     */
-    public static void await(TableLog table, Entry.MergeOpened merge) {
-        Storage storage = table.storage();
-        Platform platform = storage.platform();
-        Folds folds = new Folds(storage, merge);
-        if (folds.groups() == 0 || !Folds.areNeeded(table.head().peek()) || !isWorthWaitingFor(storage, merge)) {
-            return;
-        }
-        Map<RunId, Integer> most = new HashMap<>();
-        long progressNanos = platform.nanoTime();
-        for (TableState state = table.head().peek();
-                state.merge(merge.id()).isPresent() && platform.nanoTime() - progressNanos < STANDSTILL.toNanos();
-                state = table.head().peek()) {
-            if (folds.list().size() == folds.groups()) {
-                return;
-            }
-            // Earlier merges' groups go first.
-            for (Entry.MergeOpened each :
-                    state.merges().subList(0, state.merges().indexOf(merge) + 1)) {
-                int steps = new Folds(storage, each).stepsTaken();
-                if (steps > most.getOrDefault(each.id(), 0)) {
-                    most.put(each.id(), steps);
-                    progressNanos = platform.nanoTime();
-                }
-            }
-            platform.sleep(LOOK_EVERY);
-        }
-    }
-
-    private static boolean isWorthWaitingFor(Storage storage, Entry.MergeOpened merge) {
-        try {
-            List<Integer> tasks = IntStream.range(0, merge.tasks()).boxed().toList();
-            return !worthFolding(resultsOf(storage, merge.id(), tasks).adds()).isEmpty();
-        } catch (CorruptException missing) {
-            return false;
-        }
-    }
-
-    private static Change resultsOf(Storage storage, RunId merge, List<Integer> tasks) {
-        MergeObjects objects = new MergeObjects(storage, merge);
-        Change[] results = new Change[tasks.size()];
-        storage.fetchSideBySide(
-                results.length,
-                i -> results[i] = objects.resultAhead(tasks.get(i)).change());
-        return Change.concat(List.of(results));
-    }
-
-    /** Folds the groups that are ready and that nobody else has claimed, and returns whether there were any. */
+    /** Begins to fold a group that is whole and that nobody else has claimed, and returns whether there was one. */
     public boolean runDue() {
         TableState state = table.head().peek();
         long nowNanos = storage.platform().nanoTime();
         seen.keySet().removeIf(id -> state.merge(id).isEmpty());
-        if (state.merges().isEmpty() || nowNanos - nextLookNanos < 0) {
+        boolean isCrowded = !state.merges().isEmpty() && Folds.areNeeded(state);
+        for (Entry.MergeOpened merge : state.merges()) {
+            seen.computeIfAbsent(merge.id(), id -> new Seen(nowNanos)).isCrowded |= isCrowded;
+        }
+        if (seen.isEmpty() || nowNanos - nextLookNanos < 0 || places.availablePermits() == 0 || isSpared(state)) {
             return false;
         }
-        boolean areNeeded = Folds.areNeeded(state);
-        nextLookNanos = nowNanos + (areNeeded ? LOOK_EVERY : LOOK_AT_SLOW_MERGE_EVERY).toNanos();
-        List<Group> ready = new ArrayList<>();
+        boolean isAwaited = seen.values().stream().anyMatch(own -> own.isCrowded);
+        nextLookNanos = nowNanos + (isAwaited ? LOOK_EVERY : LOOK_AT_SLOW_MERGE_EVERY).toNanos();
         for (Entry.MergeOpened merge : state.merges()) {
-            Seen own = seen.computeIfAbsent(merge.id(), id -> new Seen(nowNanos));
-            own.isDue |= areNeeded || nowNanos - own.sinceNanos > SLOW_MERGE.toNanos();
-            if (own.isDue) {
-                ready.addAll(readyIn(merge, own.taken));
+            Seen own = Objects.requireNonNull(seen.get(merge.id()));
+            if ((own.isCrowded || nowNanos - own.sinceNanos > SLOW_MERGE.toNanos()) && takeOneOf(merge, own.taken)) {
+                return true;
             }
         }
-        AtomicBoolean worked = new AtomicBoolean();
-        storage.resources().cores().forEachBlocking(ready, GROUPS_AT_ONCE, group -> {
-            if (foldUnlessTaken(group)) {
-                worked.set(true);
-            }
-        });
-        return worked.get();
+        return false;
     }
 
-    private List<Group> readyIn(Entry.MergeOpened merge, Set<Integer> taken) {
+    private boolean isSpared(TableState state) {
+        return table.head().leads(state) && storage.members().size() >= MEMBERS_THAT_SPARE_SEQUENCER;
+    }
+
+    private boolean takeOneOf(Entry.MergeOpened merge, Set<Integer> taken) {
         Folds folds = new Folds(storage, merge);
         if (taken.size() == folds.groups()) {
-            return List.of();
+            return false;
         }
-        Set<Integer> finished = Set.copyOf(new MergeObjects(storage, merge.id()).finishedTasks(merge.tasks()));
-        return IntStream.range(0, folds.groups())
-                .filter(number -> !taken.contains(number) && finished.containsAll(folds.tasksOf(number)))
-                .mapToObj(number -> new Group(merge, number, taken))
+        Set<Integer> done = finished.of(merge, LOOK_EVERY);
+        List<Integer> whole = IntStream.range(0, folds.groups())
+                .filter(group -> !taken.contains(group) && done.containsAll(folds.tasksOf(group)))
+                .boxed()
                 .toList();
-    }
-
-    private boolean foldUnlessTaken(Group group) {
-        Folds folds = new Folds(storage, group.merge);
-        boolean isOwn = table.head().peek().merge(group.merge.id()).isPresent() && folds.claim(group.number);
-        group.taken.add(group.number);
-        if (isOwn) {
-            folds.write(group.number, fold(group.merge.id(), folds.tasksOf(group.number)));
+        if (whole.size() > 1) {
+            taken.addAll(folds.list().claimed());
         }
-        return isOwn;
-    }
-
-    private Fold fold(RunId merge, List<Integer> tasks) {
-        try {
-            Change all = resultsOf(storage, merge, tasks);
-            Change inputs = new Change(worthFolding(all.adds()), worthFolding(all.removes()), false, 0);
-            Cores cores = storage.resources().cores();
-            cores.forEachBlocking(inputs.runs().toList(), RUNS_FETCHED_AT_ONCE, storage.runs()::fetchIfSmall);
-            List<RunRef> adds = new ArrayList<>();
-            List<RunRef> removes = new ArrayList<>();
-            List<Runnable> halves = List.of(
-                    () -> merged(merge, inputs.adds()).map(this::indexed).ifPresent(adds::add),
-                    () -> merged(merge, inputs.removes()).ifPresent(removes::add));
-            cores.forEachBlocking(halves, halves.size(), Runnable::run);
-            return new Fold(inputs, new Change(adds, removes, false, 0));
-        } catch (LedgerlineException e) {
-            // If two of them name one path, the commit says so.
-            LOG.info("Some results of merge {} land as they are: {}", merge, e.detail());
-            return Fold.NONE;
+        for (int group : whole) {
+            if (!taken.contains(group)) {
+                boolean isOwn = folds.claim(group, self);
+                taken.add(group);
+                if (isOwn) {
+                    begin(merge, group);
+                    return true;
+                }
+            }
         }
+        return false;
     }
 
-    private static List<RunRef> worthFolding(List<RunRef> runs) {
-        List<RunRef> small = runs.stream().filter(Folds::isSmall).toList();
-        return small.size() < Folds.FEWEST_RUNS ? List.of() : small;
-    }
-
-    /** With the merge's own slot, so that cleanup spares it for as long as the merge is open. Empty only if the runs are. */
-    private Optional<RunRef> merged(RunId merge, List<RunRef> runs) {
-        if (runs.isEmpty()) {
-            return Optional.empty();
-        }
-        RunRef merged;
-        Turns.leave();
-        memoryTurn.lock();
-        try {
-            merged = RunMerger.merge(
-                    storage.openWhole(runs),
-                    storage.runs(),
-                    merge.bornSlot(),
-                    0,
-                    Duplicates.REFUSE,
-                    MemoryBudget.Use.MAINTENANCE,
-                    Cores.Priority.BULK);
-        } finally {
-            memoryTurn.unlock();
-        }
-        return Optional.of(Objects.requireNonNull(storage.readBack(merged, Cores.Priority.BULK)));
-    }
-
-    private RunRef indexed(RunRef run) {
-        storage.resources()
-                .cores()
-                .forEachBlocking(
-                        IndexedColumn.streamsOf(table.head().peek()),
-                        planner.indexer().builders(),
-                        column -> planner.indexer().build(storage.runs().open(run), column, STANDSTILL));
-        return run;
+    private void begin(Entry.MergeOpened merge, int group) {
+        places.acquireUninterruptibly();
+        var unused = storage.resources().cores().submitBlocking(Executors.callable(() -> {
+            try {
+                folder.fold(merge, group);
+            } catch (RuntimeException e) {
+                LOG.warn("Some results of merge {} were not folded: {}", merge.id(), e.getMessage());
+            } finally {
+                places.release();
+            }
+        }));
     }
 }

@@ -61,7 +61,7 @@ public final class Results {
             Findings findings = Findings.of(
                     FoundRows.NONE,
                     findRemoves(storage, result.removes(), storedRuns().toList()));
-            return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of());
+            return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of(), false);
         } catch (LedgerlineException e) {
             LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
             return TaskResult.of(result);
@@ -139,7 +139,7 @@ public final class Results {
             List<RunRef> runs =
                     Stream.concat(files.refs().stream(), records.stream()).toList();
             return new TaskResult(
-                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)), indexes);
+                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)), indexes, false);
         }
     }
 
@@ -161,7 +161,7 @@ public final class Results {
         storage.fetchSideBySide(byTask.length, task -> {
             TaskResult result = objects.recall(task);
             if (result != null) {
-                byTask[task] = new TaskResult(result.change(), null, result.indexes());
+                byTask[task] = result.reducedTo(result.change());
                 if (!result.change().removes().isEmpty()) {
                     removed.add(
                             result.findings() == null
@@ -181,7 +181,7 @@ public final class Results {
         return new TaskResult(
                 Change.concat(all.stream().map(TaskResult::change).toList()),
                 null,
-                all.stream().flatMap(result -> result.indexes().stream()).toList());
+                all.stream().flatMap(result -> result.indexes().stream()).toList(), false);
     }
 
     private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {

@@ -1,0 +1,122 @@
+package dev.ledgerline.core.write.merge;
+
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.snapshot.Storage;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.memory.MemoryBudget;
+import dev.ledgerline.core.plan.Planner;
+import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.merge.Duplicates;
+import dev.ledgerline.core.run.merge.RunMerger;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.Turns;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the {@link Fold} of one group of results: the compaction that would otherwise follow their landing. Thread-safe. */
+final class GroupFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupFolder.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final int RUNS_FETCHED_AT_ONCE = 16;
+
+    private final TableLog table;
+    private final Storage storage;
+    private final Planner planner;
+
+    /** A merge of runs takes most of the memory for maintenance. Checkpoints must not queue for it behind several. */
+    private final Lock memoryTurn;
+
+    GroupFolder(TableLog table, Planner planner) {
+        this.table = table;
+        this.storage = table.storage();
+        this.planner = planner;
+        this.memoryTurn = storage.platform().newLock();
+    }
+
+    /** Stores it, unless the group has one by then. */
+    void fold(Entry.MergeOpened merge, int group) {
+        Folds folds = new Folds(storage, merge);
+        Fold fold = Fold.NONE;
+        try {
+            fold = fold(
+                    merge.id(),
+                    Change.concat(folds.resultsOf(folds.tasksOf(group)).stream().map(TaskResult::change).toList()));
+        } catch (LedgerlineException e) {
+            // If two of them name one path, the commit says so.
+            LOG.info("Some results of merge {} land as they are: {}", merge.id(), e.detail());
+        }
+        folds.write(group, fold);
+    }
+
+    private Fold fold(RunId merge, Change all) {
+        Change inputs = new Change(Folds.worthFolding(all.adds()), Folds.worthFolding(all.removes()), false, 0);
+        List<RunRef> adds = new ArrayList<>();
+        List<RunRef> removes = new ArrayList<>();
+        List<Runnable> halves = List.of(
+                () -> merged(merge, inputs.adds()).map(this::indexed).ifPresent(adds::add),
+                () -> merged(merge, inputs.removes()).ifPresent(removes::add));
+        storage.resources().cores().forEachBlocking(halves, halves.size(), Runnable::run);
+        return new Fold(inputs, new Change(adds, removes, false, 0));
+    }
+
+    /** With the merge's own slot, so that cleanup spares it for as long as the merge is open. Empty only if the runs are. */
+    private Optional<RunRef> merged(RunId merge, List<RunRef> runs) {
+        if (runs.isEmpty()) {
+            return Optional.empty();
+        }
+        long t0 = System.nanoTime(); // TEMP
+        storage.resources().cores().forEachBlocking(runs, RUNS_FETCHED_AT_ONCE, storage.runs()::fetchIfSmall);
+        long t1 = System.nanoTime(); // TEMP
+        RunRef merged;
+        Turns.leave();
+        memoryTurn.lock();
+        long t2 = System.nanoTime(); // TEMP
+        try {
+            merged = RunMerger.merge(
+                    storage.openWhole(runs),
+                    storage.runs(),
+                    merge.bornSlot(),
+                    0,
+                    Duplicates.REFUSE,
+                    MemoryBudget.Use.MAINTENANCE,
+                    Cores.Priority.BULK);
+        } finally {
+            memoryTurn.unlock();
+        }
+        long t3 = System.nanoTime(); // TEMP
+        storage.readBack(merged, Cores.Priority.BULK);
+        LOG.info("TEMP fold {} bytes: fetch {} lock {} merge {} back {}", merged.bytes(), (t1 - t0) >> 20, (t2 - t1) >> 20, (t3 - t2) >> 20, (System.nanoTime() - t3) >> 20);
+        return Optional.of(Objects.requireNonNull(merged));
+    }
+
+    private RunRef indexed(RunRef run) {
+        long t0 = System.nanoTime(); // TEMP
+        storage.resources()
+                .cores()
+                .forEachBlocking(
+                        IndexedColumn.streamsOf(table.head().peek()),
+                        planner.indexer().builders(),
+                        column -> planner.indexer().build(storage.runs().open(run), column, PATIENCE));
+        LOG.info("TEMP fold index {}", (System.nanoTime() - t0) >> 20);
+        return run;
+    }
+}
