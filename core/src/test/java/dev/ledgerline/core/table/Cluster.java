@@ -11,6 +11,7 @@ import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.members.Report;
+import dev.ledgerline.core.cluster.members.Shares;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.TestResources;
@@ -30,6 +31,7 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.core.tenure.Term;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -316,6 +318,16 @@ final class Cluster implements AutoCloseable {
             try (ChangeBuilder builder = table().newChange()) {
                 return TableFixture.stored(table().log().storage(), TableFixture.build(builder, edit, true));
             }
+        }
+
+        /** Has it count the members as sharers of its disk. None of them lends anything. */
+        void shareDisk() {
+            Shares.attach(
+                    ledger.members(),
+                    table().log().storage().store(),
+                    ledger.resources().disk(),
+                    (address, asked, asker, request, isUrgent) ->
+                            CompletableFuture.failedFuture(new IOException("It lends nothing.")));
         }
 
         void handIn(String merge, int task, Edit edit) {

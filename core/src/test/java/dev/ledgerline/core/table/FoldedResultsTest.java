@@ -9,6 +9,7 @@ import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
@@ -30,7 +31,7 @@ class FoldedResultsTest {
     private static final int FILES_OF_TASK = 512;
 
     @AutoClose
-    private final Cluster cluster = new Cluster(Cluster.DEFINITION);
+    private final Cluster cluster = new Cluster(Cluster.DEFINITION.withIndexColumns(List.of("id")));
 
     private final Cluster.Node sequencer = cluster.start("sequencer");
     private final Cluster.Node member = cluster.start("member");
@@ -74,7 +75,7 @@ class FoldedResultsTest {
         crowd();
         handIn(TASKS);
         member.pauseAt(
-                Kind.ANSWER.of(".fold-"), () -> assertThat(fold(sequencer)).isTrue());
+                Kind.ANSWER.of(".fold"), () -> assertThat(fold(sequencer)).isTrue());
 
         commit(member, 1);
 
@@ -85,13 +86,23 @@ class FoldedResultsTest {
     void aClaimThatComesLateGetsItsOwnTime() {
         crowd();
         handIn(TASKS);
-        long claimNanos = cluster.clock.nanoTime() + Duration.ofSeconds(5).toNanos();
+        long claimNanos = cluster.clock.nanoTime() + Duration.ofMillis(1500).toNanos();
         sequencer.store.failAt(Kind.CREATE.of(".fold-"));
-        member.pauseAt(step -> cluster.clock.nanoTime() > claimNanos, () -> fold(sequencer));
+        member.pauseAt(
+                step -> cluster.clock.nanoTime() > claimNanos, () -> sequencer.ledger.warm(RunKeeper.Kind.FOLDS));
 
         commit(member, TASKS);
 
         assertThat(Duration.ofNanos(cluster.clock.nanoTime() - claimNanos)).isGreaterThan(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void aCommitFoldsWhatNobodyHasClaimedEvenIfTheCrowdHasGone() {
+        String other = crowd();
+        handIn(TASKS);
+        sequencer.table().merges().abandon(other);
+
+        commit(member, 1);
     }
 
     @Test
@@ -115,6 +126,36 @@ class FoldedResultsTest {
         assertThat(fold(sequencer)).isFalse();
 
         commit(sequencer, TASKS);
+    }
+
+    @Test
+    void aCommitTakesOverTheClaimOfACoordinatorThatHasLeft() {
+        Cluster.Node far = shareDisks(cluster.startFarAway("far"));
+        crowd();
+        handIn(TASKS);
+        Cluster.Node stranger = cluster.start("stranger");
+        stranger.store.failAt(Kind.CREATE.of(".fold-"));
+        fold(stranger);
+
+        commit(far, 1);
+    }
+
+    @Test
+    void nobodyIndexesOrFetchesAResultThatWillBeFolded() {
+        Cluster.Node far = shareDisks(cluster.startFarAway("far"));
+        crowd();
+        IntStream.range(0, TASKS).forEach(task -> far.handIn(merge, task, resultOf(task)));
+        Cluster.Node other = cluster.startFarAway("other");
+        other.table().log().current();
+        List<StoreStep> steps = other.store.recordSteps();
+
+        do {
+            cluster.clock.advance(Duration.ofSeconds(1));
+        } while (other.ledger.warm(RunKeeper.Kind.RESULTS));
+
+        assertThat(objects(".bundle-")).isEmpty();
+        assertThat(steps).anyMatch(Kind.READ.of(".result-")).noneMatch(step -> step.name()
+                .endsWith(".0"));
     }
 
     @Test
@@ -235,8 +276,14 @@ class FoldedResultsTest {
                 .hasMessageContaining("twice");
     }
 
-    private void crowd() {
-        sequencer.table().merges().open(MergeRequest.of(null, 500));
+    private Cluster.Node shareDisks(Cluster.Node node) {
+        cluster.meet(sequencer, member, node);
+        node.shareDisk();
+        return node;
+    }
+
+    private String crowd() {
+        return sequencer.table().merges().open(MergeRequest.of(null, 500)).id();
     }
 
     private void foldAll() {

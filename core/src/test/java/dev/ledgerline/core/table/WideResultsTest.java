@@ -9,7 +9,6 @@ import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
-import dev.ledgerline.core.cluster.members.Shares;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.Run;
@@ -20,7 +19,6 @@ import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -29,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -208,14 +205,8 @@ class WideResultsTest {
 
     private void meet() {
         cluster.meet(sequencer, member);
-        for (Cluster.Node node : List.of(sequencer, member)) {
-            Shares.attach(
-                    node.ledger.members(),
-                    node.table().log().storage().store(),
-                    node.ledger.resources().disk(),
-                    (address, asked, asker, request, isUrgent) ->
-                            CompletableFuture.failedFuture(new IOException("It lends nothing.")));
-        }
+        sequencer.shareDisk();
+        member.shareDisk();
     }
 
     private List<String> bundles() {

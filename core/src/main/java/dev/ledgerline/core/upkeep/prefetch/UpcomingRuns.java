@@ -137,7 +137,8 @@ final class UpcomingRuns {
     /** One that awaits its fold counts only once that has come without it. */
     private Stream<TaskResult> landingAsTheyAre(Entry.MergeOpened merge) {
         Map<Integer, Fold> made = folds.getOrDefault(merge.id(), Map.of());
-        Set<RunRef> folded = made.values().stream().flatMap(fold -> fold.inputs().runs()).collect(Collectors.toSet());
+        Set<RunRef> folded =
+                made.values().stream().flatMap(fold -> fold.inputs().runs()).collect(Collectors.toSet());
         Set<Integer> settled = made.keySet().stream()
                 .flatMap(group -> new Folds(storage, merge).tasksOf(group).stream())
                 .collect(Collectors.toSet());

@@ -5,14 +5,14 @@ import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
-import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sort.Change;
-import java.util.function.IntFunction;
+import dev.ledgerline.core.store.CorruptException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,9 @@ public final class Folds {
     public static boolean willTake(TableState state, RunId merge, Change result) {
         return result.adds().size() == 1
                 && isSmall(result.adds().get(0))
-                && state.merge(merge).filter(open -> open.tasks() >= FEWEST_RUNS).isPresent()
+                && state.merge(merge)
+                        .filter(open -> open.tasks() >= FEWEST_RUNS)
+                        .isPresent()
                 && areNeeded(state);
     }
 

@@ -3,7 +3,6 @@ package dev.ledgerline.core.write.merge;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.snapshot.Storage;
-import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunId;
@@ -11,24 +10,16 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
-import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +50,9 @@ final class GroupFolder {
         try {
             fold = fold(
                     merge.id(),
-                    Change.concat(folds.resultsOf(folds.tasksOf(group)).stream().map(TaskResult::change).toList()));
+                    Change.concat(folds.resultsOf(folds.tasksOf(group)).stream()
+                            .map(TaskResult::change)
+                            .toList()));
         } catch (LedgerlineException e) {
             // If two of them name one path, the commit says so.
             LOG.info("Some results of merge {} land as they are: {}", merge.id(), e.detail());
@@ -104,7 +97,13 @@ final class GroupFolder {
         }
         long t3 = System.nanoTime(); // TEMP
         storage.readBack(merged, Cores.Priority.BULK);
-        LOG.info("TEMP fold {} bytes: fetch {} lock {} merge {} back {}", merged.bytes(), (t1 - t0) >> 20, (t2 - t1) >> 20, (t3 - t2) >> 20, (System.nanoTime() - t3) >> 20);
+        LOG.info(
+                "TEMP fold {} bytes: fetch {} lock {} merge {} back {}",
+                merged.bytes(),
+                (t1 - t0) >> 20,
+                (t2 - t1) >> 20,
+                (t3 - t2) >> 20,
+                (System.nanoTime() - t3) >> 20);
         return Optional.of(Objects.requireNonNull(merged));
     }
 

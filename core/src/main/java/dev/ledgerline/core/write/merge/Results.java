@@ -61,7 +61,8 @@ public final class Results {
             Findings findings = Findings.of(
                     FoundRows.NONE,
                     findRemoves(storage, result.removes(), storedRuns().toList()));
-            return new TaskResult(result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of(), false);
+            return new TaskResult(
+                    result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of(), false);
         } catch (LedgerlineException e) {
             LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
             return TaskResult.of(result);
@@ -181,7 +182,8 @@ public final class Results {
         return new TaskResult(
                 Change.concat(all.stream().map(TaskResult::change).toList()),
                 null,
-                all.stream().flatMap(result -> result.indexes().stream()).toList(), false);
+                all.stream().flatMap(result -> result.indexes().stream()).toList(),
+                false);
     }
 
     private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {

@@ -118,8 +118,9 @@ public final class Load {
             crowd.add(1000L * options.writers / options.rate, ingester::step);
         }
         if (!options.noMerges) {
-            crowd.add(1_500, new Merger(table, random, 2)::step);
-            crowd.add(1_500, new Merger(table, random, 7)::step);
+            crowd.add(1_500, new Merger(table, random, 2, 1)::step);
+            crowd.add(1_500, new Merger(table, random, 7, 1)::step);
+            crowd.add(5_000, new Merger(table, random, 10, Merger.FOLDED_ADDS)::stepInCrowd);
         }
     }
 

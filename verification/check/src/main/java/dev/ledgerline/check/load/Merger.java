@@ -17,9 +17,34 @@ import java.util.UUID;
  * Runs one merge after another, with results that are repeated, raced and late. Used by one thread.
  *
  * @param tasks differs between mergers, so that each knows its own merges
+ * @param leastAdds by the first result of each task
  */
-record Merger(Table table, Random random, int tasks) {
+record Merger(Table table, Random random, int tasks, int leastAdds) {
+    /** Coordinators fold results of so many files, in groups of at least eight. */
+    static final int FOLDED_ADDS = 512;
+
+    /** They do so at once if the open merges have more than 448 tasks. */
+    private static final int CROWDING_TASKS = 500;
+
+    /** Like {@link #step}, beside a merge that is never carried out, so that the results are folded. */
+    void stepInCrowd() throws InterruptedException {
+        Merger crowd = new Merger(table, random, CROWDING_TASKS, 0);
+        crowd.withMerge(unused -> {
+            step();
+            return false;
+        });
+    }
+
     void step() throws InterruptedException {
+        withMerge(this::carryOut);
+    }
+
+    private interface Work {
+        /** Returns whether the merge was committed. */
+        boolean on(Merge merge) throws InterruptedException;
+    }
+
+    private void withMerge(Work work) throws InterruptedException {
         abandonLeftovers();
         Condition condition = Condition.wholeDay(random.nextInt(DataFiles.MERGED_DAYS));
         boolean serializable = random.nextInt(6) == 0;
@@ -48,7 +73,7 @@ record Merger(Table table, Random random, int tasks) {
                     reply.path("files").asLong());
             table.recorder().add(merge);
             reopen(open, merge, false);
-            boolean committed = carryOut(merge);
+            boolean committed = work.on(merge);
             reopen(open, merge, committed || send(abandon(merge.id())).answer().succeeded());
         }
     }
@@ -62,9 +87,8 @@ record Merger(Table table, Random random, int tasks) {
         }
     }
 
-    /** Returns whether the merge was committed. */
     private boolean carryOut(Merge merge) throws InterruptedException {
-        double share = random.nextInt(3) == 0 ? 0.7 : 0.02;
+        double share = leastAdds > 1 ? 0.95 : random.nextInt(3) == 0 ? 0.7 : 0.02;
         for (int task = 0; task < merge.tasks(); task++) {
             if (!work(merge, task, share)) {
                 return false;
@@ -95,9 +119,9 @@ record Merger(Table table, Random random, int tasks) {
                 .map(DataFile::path)
                 .toList();
         // Task 0 always adds a file, by which the judge knows the merge's version.
-        Actions actions = task > 0 && random.nextInt(5) == 0
+        Actions actions = task > 0 && leastAdds == 1 && random.nextInt(5) == 0
                 ? table.append(0, day)
-                : new Actions(table.files().create(Math.max(1, removes.size()), day), removes, true);
+                : new Actions(table.files().create(Math.max(leastAdds, removes.size()), day), removes, true);
         Request result = result(merge, task, actions);
         if (random.nextInt(4) == 0) {
             table.client().inBackground(result(merge, task, table.append(2, day)));
