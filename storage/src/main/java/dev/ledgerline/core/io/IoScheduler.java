@@ -326,12 +326,7 @@ public final class IoScheduler {
         /** Takes over a connection from its caller. */
         private void send(Connections.Place place) {
             running++;
-            boolean low = dev.ledgerline.core.runtime.KernelRank.isLow() && ioClass != IoClass.LOG;
-            platform.startAtOnce(() -> {
-                dev.ledgerline.core.runtime.KernelRank.set(low);
-                ioClass.run(() -> attempt(place));
-                dev.ledgerline.core.runtime.KernelRank.set(false);
-            });
+            platform.startAtOnce(() -> ioClass.run(() -> attempt(place)));
         }
 
         private void attempt(Connections.Place place) {

@@ -175,7 +175,7 @@ public final class Turns {
     }
 
     private void admit() {
-        int forCheapWork = Boolean.getBoolean("ledgerline.allCores") ? 0 : Math.max(1, cores - cheapTurns.availablePermits());
+        int forCheapWork = Math.max(1, cores - cheapTurns.availablePermits());
         while (!waiting.isEmpty() && (costlyRunning < cores - forCheapWork || costlyRunning < assuredTurns())) {
             costlyRunning++;
             waiting.remove().admitted.release();
@@ -191,7 +191,6 @@ public final class Turns {
     private final class Stay implements AutoCloseable {
         private final Effort effort;
         private final @Nullable Stay outer = STAY.get();
-        private final boolean wasLow = KernelRank.isLow();
         private Turn turn = Turn.NONE;
         private long sliceEndNanos = nanoClock.getAsLong() + SLICE_NANOS;
         private long chargedCpuNanos = threadCpuNanos.getAsLong();
@@ -200,7 +199,6 @@ public final class Turns {
             this.effort = effort;
             Turns.leave();
             STAY.set(this);
-            KernelRank.set(effort.isCostly() && !effort.isBorderline());
         }
 
         void pace() {
@@ -213,7 +211,6 @@ public final class Turns {
             if (!effort.isCostly() || (turn == Turn.COSTLY && !isSliceOver)) {
                 return;
             }
-            KernelRank.set(!effort.isBorderline());
             boolean isReserved = nowNanos - reservedUntilNanos < 0;
             if (turn == Turn.CHEAP || !isReserved) {
                 leave();
@@ -246,7 +243,6 @@ public final class Turns {
             leave();
             charge();
             STAY.set(outer);
-            KernelRank.set(wasLow);
         }
     }
 }
