@@ -8,10 +8,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Moves whole files and long ranges into and out of any store, through one small buffer. */
-final class FileCopies {
+public final class FileCopies {
     private static final int BUFFER_BYTES = 256 << 10;
 
     private FileCopies() {}
+
+    /** Copies an object that is not empty, past any cache. */
+    public static void copy(Store source, String from, Store target, String to) {
+        long size = source.size(from);
+        if (size <= 0) {
+            throw CorruptException.missing(from);
+        }
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try (Upload upload = target.upload(to)) {
+            for (Span piece : new Span(0, size).pieces(BUFFER_BYTES)) {
+                source.readUncached(from, piece.offset(), buffer, 0, (int) piece.length());
+                upload.write(ByteBuffer.wrap(buffer, 0, (int) piece.length()));
+            }
+            upload.finish();
+        }
+    }
 
     static void put(Store store, String name, Path source) {
         byte[] buffer = new byte[BUFFER_BYTES];

@@ -5,11 +5,9 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Span;
+import dev.ledgerline.core.store.FileCopies;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.store.Upload;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +22,6 @@ import org.slf4j.LoggerFactory;
 public record ClaimCopies(Storage storage) {
     private static final Logger LOG = LoggerFactory.getLogger(ClaimCopies.class);
     private static final String SUFFIX = "-copy";
-    private static final int PIECE_BYTES = 256 << 10;
 
     /**
      * Copies what has no copy of its size, and returns the tombstones that are lost. The next vacuum makes up for a failure.
@@ -162,18 +159,6 @@ public record ClaimCopies(Storage storage) {
     }
 
     private void copy(String from, String to) {
-        Store store = storage.store();
-        long size = store.size(from);
-        if (size <= 0) {
-            throw CorruptException.missing(from);
-        }
-        byte[] buffer = new byte[PIECE_BYTES];
-        try (Upload upload = store.upload(to)) {
-            for (Span piece : new Span(0, size).pieces(PIECE_BYTES)) {
-                store.readUncached(from, piece.offset(), buffer, 0, (int) piece.length());
-                upload.write(ByteBuffer.wrap(buffer, 0, (int) piece.length()));
-            }
-            upload.finish();
-        }
+        FileCopies.copy(storage.store(), from, storage.store(), to);
     }
 }

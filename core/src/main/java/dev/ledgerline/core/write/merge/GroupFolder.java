@@ -1,18 +1,21 @@
 package dev.ledgerline.core.write.merge;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.FileCopies;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
 final class GroupFolder {
     private static final Logger LOG = LoggerFactory.getLogger(GroupFolder.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
-    private static final int RUNS_FETCHED_AT_ONCE = 16;
+    private static final int REQUESTS_AT_ONCE = 16;
 
     private final TableLog table;
     private final Storage storage;
@@ -46,6 +49,7 @@ final class GroupFolder {
     /** Stores it, unless the group has one by then. */
     void fold(Entry.MergeOpened merge, int group) {
         Folds folds = new Folds(storage, merge);
+        long startNanos = storage.platform().nanoTime();
         Fold fold = Fold.NONE;
         try {
             fold = fold(
@@ -58,6 +62,11 @@ final class GroupFolder {
             LOG.info("Some results of merge {} land as they are: {}", merge.id(), e.detail());
         }
         folds.write(group, fold);
+        LOG.info(
+                "Folded {} runs of merge {} in {} ms",
+                fold.inputs().runs().count(),
+                merge.id(),
+                (storage.platform().nanoTime() - startNanos) / 1_000_000);
     }
 
     private Fold fold(RunId merge, Change all) {
@@ -76,46 +85,43 @@ final class GroupFolder {
         if (runs.isEmpty()) {
             return Optional.empty();
         }
-        long t0 = System.nanoTime(); // TEMP
-        storage.resources().cores().forEachBlocking(runs, RUNS_FETCHED_AT_ONCE, storage.runs()::fetchIfSmall);
-        long t1 = System.nanoTime(); // TEMP
-        RunRef merged;
+        Cores cores = storage.resources().cores();
+        cores.forEachBlocking(runs, REQUESTS_AT_ONCE, storage.runs()::fetchIfSmall);
+        try (Spill spill = storage.resources().disk().newSpill()) {
+            RunRef merged = mergeInto(new Runs(spill, storage.resources()), merge, runs);
+            cores.forEachBlocking(
+                    merged.objectNames(),
+                    REQUESTS_AT_ONCE,
+                    object -> FileCopies.copy(spill, object, storage.store(), object));
+            return Optional.ofNullable(storage.readBack(merged, Cores.Priority.BULK));
+        }
+    }
+
+    /** The target is local, so that the turn does not last through the store's writes. */
+    private RunRef mergeInto(Runs target, RunId merge, List<RunRef> runs) {
         Turns.leave();
         memoryTurn.lock();
-        long t2 = System.nanoTime(); // TEMP
         try {
-            merged = RunMerger.merge(
+            return Objects.requireNonNull(RunMerger.merge(
                     storage.openWhole(runs),
-                    storage.runs(),
+                    target,
                     merge.bornSlot(),
                     0,
                     Duplicates.REFUSE,
                     MemoryBudget.Use.MAINTENANCE,
-                    Cores.Priority.BULK);
+                    Cores.Priority.BULK));
         } finally {
             memoryTurn.unlock();
         }
-        long t3 = System.nanoTime(); // TEMP
-        storage.readBack(merged, Cores.Priority.BULK);
-        LOG.info(
-                "TEMP fold {} bytes: fetch {} lock {} merge {} back {}",
-                merged.bytes(),
-                (t1 - t0) >> 20,
-                (t2 - t1) >> 20,
-                (t3 - t2) >> 20,
-                (System.nanoTime() - t3) >> 20);
-        return Optional.of(Objects.requireNonNull(merged));
     }
 
     private RunRef indexed(RunRef run) {
-        long t0 = System.nanoTime(); // TEMP
         storage.resources()
                 .cores()
                 .forEachBlocking(
                         IndexedColumn.streamsOf(table.head().peek()),
                         planner.indexer().builders(),
                         column -> planner.indexer().build(storage.runs().open(run), column, PATIENCE));
-        LOG.info("TEMP fold index {}", (System.nanoTime() - t0) >> 20);
         return run;
     }
 }
