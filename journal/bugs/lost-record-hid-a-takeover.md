@@ -1,6 +1,6 @@
 # A lost record hid a takeover from the old sequencer
 
-Fixed in part. Only format 5 has it.
+Fixed. No release had it.
 
 **Found by** the author of [tenures](../tenures.md), by argument.
 
@@ -8,9 +8,6 @@ Fixed in part. Only format 5 has it.
 
 **Cause** The look after a write asked only for that record. Format 4 ends a term with two objects, so one loss does no harm there. The look for the next fence ran beside the write, and was repeated only after a long one, to save about 5 ms.
 
-**Fix** Every write looks for the next fence after it is durable, and no longer beside it.
+**Fix** A tenure's records are [kept twice](../mirrored-records.md). A first fix looked for the next fence after every write. It left the two round trips between the record and the fence open.
 
-**What is left** The store may lose the record before the fence is written, which is two round trips after it confirmed the record. A slot that lands after the successor's listing, and is proven before the fence, is still confirmed and left out.
-The old sequencer stops the table when it next probes, if it lives that long. A second object for each record would close this, for one more shared GET.
-
-**Test** `HeldWritesTest.alsoIfTheWriteIsShort`. What is left has none.
+**Test** `HeldWritesTest.andIfEitherRecordIsLostBeforeTheFence`, and for reads `TenuresTest.norIfAReaderHasServedTheSlotInFlightAndEitherOfItsRecordsIsLost`. The simulation loses records too.

@@ -20,6 +20,9 @@
 #ifndef DROP
 #define DROP 0      /* a rival takes table 0 over and drops it, and somebody removes its folder */
 #endif
+#ifndef LOSS
+#define LOSS 0      /* the store loses one record, and table 1 takes no commit. Otherwise the second series is left out */
+#endif
 
 #define END_BEFORE_READING 1
 #define LOOK_AFTER_WRITE 2
@@ -34,22 +37,29 @@
 #define END_BEFORE_SERVING 11
 #define END_UNLESS_RESIGNED 12
 #define DRAIN 13
+#define WRITE_MIRROR 14
+#define MIRROR_AFTER_WRITE 15
+#define MIRROR_FOR_READ 16
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
 #define DOES(step) (WITHOUT != step)
 
-/* The tenure's records, with one bit for each table's term. They are created if absent, so a second landing changes nothing. */
+/* The tenure's two series of records, with one bit for each table's term. They are created if absent, so a second landing changes nothing. */
 #define RECORDS 4
 #define ALL 3
-byte record[RECORDS + 1];
+byte records[2 * (RECORDS + 1)];
+#define RECORD(series, n) records[(series) * (RECORDS + 1) + (n)]
 
 /* What each process knows of them, for all its tables. */
 #define SEQUENCER 0
 #define HEIRS 1
 #define STRANGER 2
-byte next[3], known[3];
-#define HOLDS(who, table) (!(known[who] & (1 << (table))))
+byte nexts[6], knowns[6];
+#define NEXT(who, series) nexts[2 * (who) + (series)]
+#define KNOWN(who, series) knowns[2 * (who) + (series)]
+#define HOLDS_IN(who, series, table) (!(KNOWN(who, series) & (1 << (table))))
+#define HOLDS(who, table) (HOLDS_IN(who, 0, table) && HOLDS_IN(who, 1, table))
 
 /* The first term's last stored slot, and the slot of the next term's fence, or 0. */
 byte stored[2], fence[2];
@@ -57,6 +67,7 @@ bit hasSuccessor, isRemoved;
 
 /* The sequencer's memory, and for the promises alone, the last slots that clients have been told of. */
 byte confirmed[2];
+bit isAmidWrites;
 byte acknowledged[2], served;
 bit heirHasAcknowledged;
 
@@ -69,29 +80,30 @@ inline checkFence(table) {
     assert(nothingServedIsLeftOut)
 }
 
-inline learn(who, n) {
+inline learn(who, series, n) {
     if
-    :: n >= next[who] && known[who] != ALL -> known[who] = record[n]; next[who] = n + 1
+    :: n >= NEXT(who, series) && KNOWN(who, series) != ALL -> KNOWN(who, series) = RECORD(series, n); NEXT(who, series) = n + 1
     :: else
     fi
 }
 
 /* Reads the next record until there is none, or lists them and reads the newest. */
-inline look(who) {
+inline lookIn(who, series) {
     do
-    :: d_step { !record[next[who]] || known[who] == ALL -> skip } break
-    :: d_step { record[next[who]] && known[who] != ALL -> n = next[who]; learn(who, n); n = 0 }
+    :: d_step { !RECORD(series, NEXT(who, series)) || KNOWN(who, series) == ALL -> skip } break
+    :: d_step { RECORD(series, NEXT(who, series)) && KNOWN(who, series) != ALL -> n = NEXT(who, series); learn(who, series, n); n = 0 }
        if
        :: DOES(LOOK_FURTHER)
        :: else -> break
        fi
     :: d_step {
-           record[next[who]] && known[who] != ALL ->
+           RECORD(series, NEXT(who, series)) && KNOWN(who, series) != ALL ->
+           n = RECORDS;
            do
-           :: record[n + 1] -> n++
+           :: !RECORD(series, n) -> n--
            :: else -> break
            od;
-           learn(who, n);
+           learn(who, series, n);
            n = 0
        }
        break
@@ -99,27 +111,53 @@ inline look(who) {
     skip
 }
 
-inline endTerm(who, table, all) {
+inline endIn(who, series, table, all) {
     do
     :: d_step {
-           HOLDS(who, table) ->
-           n = next[who];
-           wanted = (all -> ALL : (1 << table) | (DOES(CARRY_REVOKED) -> known[who] : 0))
+           HOLDS_IN(who, series, table) ->
+           n = NEXT(who, series);
+           wanted = (all -> ALL : (1 << table) | (DOES(CARRY_REVOKED) -> KNOWN(who, series) : 0))
        }
        d_step {
            if
-           :: !record[n] || !DOES(CREATE_IF_ABSENT) -> record[n] = wanted
+           :: !RECORD(series, n) || !DOES(CREATE_IF_ABSENT) -> RECORD(series, n) = wanted
            :: else
            fi
        }
-       d_step { learn(who, n); n = 0; wanted = 0 }
+       d_step { learn(who, series, n); n = 0; wanted = 0 }
        if
        :: DOES(READ_WINNER)
        :: else -> break
        fi
-    :: !HOLDS(who, table) -> break
+    :: !HOLDS_IN(who, series, table) -> break
     od;
     skip
+}
+
+/* The two series are asked and written side by side, which is modelled as either order. */
+inline look(who, asksMirror) {
+    if
+    :: LOSS && asksMirror -> lookIn(who, 0); lookIn(who, 1)
+    :: LOSS && asksMirror -> lookIn(who, 1); lookIn(who, 0)
+    :: else -> lookIn(who, 0)
+    fi
+}
+
+inline endTerm(who, table, all) {
+    if
+    :: LOSS && DOES(WRITE_MIRROR) -> endIn(who, 0, table, all); endIn(who, 1, table, all)
+    :: LOSS && DOES(WRITE_MIRROR) -> endIn(who, 1, table, all); endIn(who, 0, table, all)
+    :: else -> endIn(who, 0, table, all)
+    fi
+}
+
+proctype loss() {
+    if
+    :: d_step { RECORD(0, 0) -> RECORD(0, 0) = 0 }
+    :: d_step { RECORD(0, 1) -> RECORD(0, 1) = 0 }
+    :: d_step { RECORD(1, 0) -> RECORD(1, 0) = 0 }
+    :: d_step { RECORD(1, 1) -> RECORD(1, 1) = 0 }
+    fi
 }
 
 /* Sets `kept` to whether the log has this slot for good, by a look that has been made. */
@@ -136,15 +174,16 @@ proctype sequencer(byte table) {
     /* The check beside the write, at its earliest. */
     !fence[table] && !(table == 0 && hasSuccessor);
     if
-    :: !DOES(LOOK_AFTER_WRITE) -> look(SEQUENCER); verdict(SEQUENCER, table, 1)
+    :: !DOES(LOOK_AFTER_WRITE) -> look(SEQUENCER, DOES(MIRROR_AFTER_WRITE)); verdict(SEQUENCER, table, 1)
     :: else
     fi;
+    d_step { isAmidWrites = isAmidWrites || (READERS && table == 0) }
     stored[table] = 1;
     if
-    :: DOES(LOOK_AFTER_WRITE) -> look(SEQUENCER); verdict(SEQUENCER, table, 1)
+    :: DOES(LOOK_AFTER_WRITE) -> look(SEQUENCER, DOES(MIRROR_AFTER_WRITE)); verdict(SEQUENCER, table, 1)
     :: else
     fi;
-    d_step { kept -> confirmed[table] = 1; acknowledged[table] = 1; checkFence(table) }
+    d_step { kept -> isAmidWrites = 0; confirmed[table] = 1; acknowledged[table] = 1; checkFence(table) }
     RESIGN && table == 0;
     stored[table] = 2
 }
@@ -168,11 +207,11 @@ proctype heir(byte who; byte table; bit all) {
     bit isLate;
     follow(who, table, all);
 #ifdef REACH_ONE_RECORD
-    isUnreached = !(fence[0] && fence[1] && !record[1]);
+    isUnreached = !(fence[0] && fence[1] && !RECORD(0, 1));
     assert(isUnreached);
 #endif
 #ifdef REACH_NO_RECORD
-    isUnreached = table != 0 || record[0];
+    isUnreached = table != 0 || RECORD(0, 0);
     assert(isUnreached);
 #endif
     /* A commit arrives. The heir's own tenure is sound, so only the checks beside the write can refuse it. */
@@ -207,7 +246,7 @@ proctype prober() {
     bit kept;
     stored[0] && !hasSuccessor;
     if
-    :: DOES(LOOK_BEFORE_SERVING) -> look(STRANGER); verdict(STRANGER, 0, 1)
+    :: DOES(LOOK_BEFORE_SERVING) -> look(STRANGER, 1); verdict(STRANGER, 0, 1)
     :: else -> kept = 1
     fi;
     if
@@ -220,13 +259,15 @@ proctype prober() {
 /* Slot 3 stands for whatever an heir has acknowledged. */
 proctype reader() {
     byte n, due, word;
+    bit skipsFence;
     d_step { due = (heirHasAcknowledged || hasSuccessor -> 3 : acknowledged[0] | served) }
     word = confirmed[0];
+    skipsFence = isAmidWrites;
     if
-    :: DOES(LOOK_FOR_READ) -> look(SEQUENCER); HOLDS(SEQUENCER, 0)
+    :: DOES(LOOK_FOR_READ) -> look(SEQUENCER, DOES(MIRROR_FOR_READ)); HOLDS(SEQUENCER, 0)
     :: else
     fi;
-    !fence[0] || !DOES(LOOK_AT_FENCE);
+    !fence[0] || skipsFence || !DOES(LOOK_AT_FENCE);
     !hasSuccessor;
     d_step { noReadIsStale = word >= due; assert(noReadIsStale) }
 }
@@ -235,16 +276,21 @@ init {
     atomic {
         run sequencer(0);
         if
-        :: !READERS -> run sequencer(1)
+        :: !READERS && !LOSS -> run sequencer(1)
         :: else
         fi;
         run heir(HEIRS, 0, 0);
         if
         :: !READERS -> run heir(HEIRS, 1, ENDS_ALL)
-        :: run heir(STRANGER, 1, ENDS_ALL)
+        :: !(READERS && LOSS) -> run heir(STRANGER, 1, ENDS_ALL)
+        :: else
         fi;
         if
         :: READERS -> run prober(); run reader()
+        :: else
+        fi;
+        if
+        :: LOSS -> run loss()
         :: else
         fi;
         if

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TermProof {
     /** The first three say that nobody has set out to end the term. Most others find damage, and copies by hand. */
     public enum Question {
-        /** One look answers it for all tables. */
+        /** One look, at both series of its records, answers it for all tables. */
         HAS_TENURE,
         /** These two take its place in format 4. */
         HAS_MARKER,
@@ -62,6 +62,11 @@ public final class TermProof {
                 Question.HAS_SLOT,
                 Question.HAS_NO_LATER_FENCE,
                 Question.HAS_NO_LATER_RECORD),
+        /**
+         * The same at a sequencer with slots in flight, none of which ends its term. Only a takeover can have done that, which
+         * leaves two records. The next fence is looked for beside those slots.
+         */
+        READ_AMID_WRITES(Haste.USUAL, Question.HAS_TENURE, Question.HAS_SLOT, Question.HAS_NO_LATER_RECORD),
         /** Is about the last confirmed slot. */
         BESIDE_WRITE(
                 Haste.RELAXED,
@@ -69,14 +74,10 @@ public final class TermProof {
                 Question.HAS_SLOT,
                 Question.HAS_SLOT_BEFORE,
                 Question.HAS_OWN_FENCE,
+                Question.HAS_NO_LATER_FENCE,
                 Question.HAS_NO_LATER_RECORD),
-        /** Begins once the slot is durable. The next fence tells of a takeover whose record the store has lost meanwhile. */
-        AFTER_WRITE(
-                Haste.URGENT,
-                Question.HAS_TENURE,
-                Question.HAS_MARKER,
-                Question.HAS_NO_END,
-                Question.HAS_NO_LATER_FENCE),
+        /** Begins once the slot is durable. */
+        AFTER_WRITE(Haste.URGENT, Question.HAS_TENURE, Question.HAS_MARKER, Question.HAS_NO_END),
         /**
          * The same where the checks beside the write may not do. A term's first copy is all that shows the loss of its fence.
          * And what was seen at the start of a long write says little of its end.

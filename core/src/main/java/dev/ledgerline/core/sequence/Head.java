@@ -189,7 +189,7 @@ public final class Head {
                 return null;
             }
             Claim claim = new Claim(term, LogCheck.lastOf(likely));
-            proof = relayed == null ? proofs.begin(Purpose.READ, claim) : relayed;
+            proof = relayed == null ? beginProof(claim) : relayed;
             Supplier<T> outcome = outcomeOf(work, likely);
             if (!awaitProof(proof) && (relayed == null || !awaitProof(proofs.begin(Purpose.READ, claim)))) {
                 return null;
@@ -201,6 +201,13 @@ public final class Head {
                 proof.cancel();
             }
         }
+    }
+
+    /** For a read that has arrived, here or at a follower. */
+    SharedRead.Wait beginProof(Claim claim) {
+        Sequencer own = leadership.sequencer();
+        boolean isAmidWrites = own != null && claim.term().tenure() != null && own.isAmidWritesOf(claim.term());
+        return proofs.begin(isAmidWrites ? Purpose.READ_AMID_WRITES : Purpose.READ, claim);
     }
 
     private static boolean awaitProof(SharedRead.Wait proof) {

@@ -245,6 +245,11 @@ public final class Sequencer {
         return pipeline.isYoungerThan(WORD_LASTS);
     }
 
+    /** Whether this is that term, and has slots in flight after which it goes on. */
+    synchronized boolean isAmidWritesOf(Entry.Fence term) {
+        return !ended && !pipeline.isEmpty() && term.equals(pipeline.tip().sequencer());
+    }
+
     /** Pings ask this, and must not queue behind a crowd of commits. */
     boolean hasBeenStuckFor(Duration period) {
         return pipeline.hasBeenWritingFor(period) && head.leads(head.peek());

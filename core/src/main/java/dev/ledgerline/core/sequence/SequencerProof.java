@@ -63,9 +63,7 @@ public final class SequencerProof {
         boolean holds = term != null
                 && term.term() == question.term()
                 && newest.slot() >= Math.max(confirmed, question.after())
-                && head.proof()
-                        .begin(TermProof.Purpose.READ, new Claim(term, LogCheck.lastOf(newest)))
-                        .await();
+                && head.beginProof(new Claim(term, LogCheck.lastOf(newest))).await();
         return holds ? HOLDS.clone() : new byte[0];
     }
 

@@ -1,95 +1,36 @@
 package dev.ledgerline.core.tenure;
 
-import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.envelope.Tag;
-import dev.ledgerline.core.envelope.Versioned;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.io.SharedRead;
-import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.Ordinals;
+import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * What this process knows of one tenure, for all tables. A tenure has no object until somebody ends one of its terms. From
- * then on it is a numbered series of records, each created if absent and never deleted, of which the newest says all.
- * So a term was in force when a look began that found no further record. Thread-safe.
+ * then on it has two {@link Series} of records, which know nothing of each other. A term is in force while both hold it, and
+ * has ended once both say so. So either is enough if the store loses a record of the other. Thread-safe.
  */
 public final class Tenure {
-    private static final Pattern NUMBER = Pattern.compile("\\d{12}");
-
-    /** People and tools may leave other things among the records. */
-    private static final int LISTED = 8;
-
-    /** Whoever finds this many new records may be far behind, and lists them. */
-    private static final int READ_IN_TURN = 2;
-
-    private static final int FAILED_WRITES = 3;
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
-    private static final Duration MENDS_APART = Duration.ofSeconds(2);
-
-    /** One record: the tenure has ended, or else these terms have, with all that earlier records named. */
-    public record Ending(
-            @Tag("a") boolean endsAll, @Tag("r") List<Long> revoked) implements Versioned {
-        private static final Ending NONE = new Ending(false, List.of());
-        private static final Ending ALL = new Ending(true, List.of());
-
-        @Override
-        public int format() {
-            return Envelope.NEWEST_FORMAT;
-        }
-    }
-
-    /**
-     * The newest record that this process has seen.
-     *
-     * @param ending null if it is damaged. It then proves neither that a term lasts nor that it has ended
-     */
-    private record Newest(long number, @Nullable Ending ending, Set<Long> revoked, long seenNanos) {
-        boolean endsAll() {
-            return ending != null && ending.endsAll;
-        }
-
-        boolean isOpen() {
-            return ending != null && !ending.endsAll;
-        }
-    }
-
     private final long id;
-    private final Store records;
+    private final boolean isRemote;
     private final Platform platform;
-    private final SharedRead<Tenure> looks;
-    private final Lock writing;
-    private final Set<Long> doomed = new ConcurrentSkipListSet<>();
-    private final AtomicReference<Newest> newest = new AtomicReference<>(new Newest(-1, Ending.NONE, Set.of(), 0));
-    private volatile boolean isListed;
-    private volatile long mendedNanos;
+    private final Series first;
+    private final Series mirror;
 
     /** @param isNew whether this process has just drawn its number */
-    Tenure(long id, boolean isNew, Store records, Platform platform, IoScheduler io) {
+    Tenure(long id, boolean isNew, Store root, Platform platform, IoScheduler io) {
+        String name = HexFormat.of().toHexDigits(id);
         this.id = id;
-        this.isListed = isNew;
-        this.records = records;
+        this.isRemote = root.isRemote();
         this.platform = platform;
-        this.looks = io.share(Tenure::lookForAll, Objects::equals);
-        this.writing = platform.newLock();
-        this.mendedNanos = platform.nanoTime();
+        this.first = new Series(isNew, root.under(Tenures.FOLDER + name), platform, io);
+        this.mirror = new Series(isNew, root.under(Tenures.MIRRORS + name), platform, io);
     }
 
     public long id() {
@@ -98,194 +39,59 @@ public final class Tenure {
 
     /** Whether the term was in force at the last look. Reads nothing. */
     public boolean holds(long term) {
-        Newest known = newest();
-        return known.isOpen() && !known.revoked.contains(term);
+        return first.holds(term) && mirror.holds(term);
     }
 
-    /** Whether a durable record is known to have ended the term. Reads nothing. */
+    /** Whether durable records are known to have ended the term. Reads nothing. */
     public boolean hasEnded(long term) {
-        Newest known = newest();
-        return known.endsAll() || known.revoked.contains(term);
+        return first.hasEnded(term) && mirror.hasEnded(term);
     }
 
     /** Whether it is worth beginning a term in. Reads nothing. */
     boolean isOpen() {
-        return newest().isOpen();
+        return first.isOpen() && mirror.isOpen();
     }
 
     /** For how long this process has known that none of its terms can be proven. Zero while it is open. */
     public Duration sinceEnd() {
-        Newest known = newest();
-        return Duration.ofNanos(known.isOpen() ? 0 : platform.nanoTime() - known.seenNanos);
+        return Collections.max(List.of(first.sinceEnd(), mirror.sinceEnd()));
     }
 
-    /** Learns of all records that were stored before this call. As a rule it takes one small request. */
+    /** Learns of all records that were stored before this call. As a rule it takes two small requests. */
     public void look() {
-        IoClass.LOG.run(() -> {
-            int found = 0;
-            while (isListed && found < READ_IN_TURN && readNext()) {
-                found++;
-            }
-            if (!isListed || found == READ_IN_TURN) {
-                readListed();
-            }
-        });
+        inBoth(Series::look);
     }
 
     /** Has {@code wait} require that the term {@link #holds} after a {@link #look} which all tables share. */
     public void prove(long term, SharedRead.Wait wait) {
-        wait.require(looks, this).onlyIf(() -> holds(term));
-    }
-
-    private boolean lookForAll() {
-        look();
-        return true;
-    }
-
-    /** Returns whether there may be more. */
-    private boolean readNext() {
-        Newest known = newest();
-        return !known.endsAll() && read(known.number + 1);
-    }
-
-    private void readListed() {
-        records.list("", "", LISTED).stream()
-                .filter(NUMBER.asMatchPredicate())
-                .map(Ordinals::parseDescending)
-                .findFirst()
-                .filter(number -> number > newest().number)
-                .ifPresent(this::read);
-        isListed = true;
-    }
-
-    private boolean read(long number) {
-        Ending found;
-        try {
-            found = Envelope.TENURE.read(records, Ordinals.descending(number), Ending.class);
-            if (found == null) {
-                return false;
-            }
-        } catch (CorruptException damaged) {
-            found = null;
-        }
-        records.makeDurable(Ordinals.descending(number));
-        learn(number, found);
-        return true;
-    }
-
-    private void learn(long number, @Nullable Ending ending) {
-        Newest next =
-                new Newest(number, ending, ending == null ? Set.of() : Set.copyOf(ending.revoked), platform.nanoTime());
-        newest.updateAndGet(known -> known.number < number && !known.endsAll() ? next : known);
+        first.lookIn(wait);
+        mirror.lookIn(wait);
+        wait.onlyIf(() -> holds(term));
     }
 
     /** Ends all its terms. Of the threads that ask for that, one writes. */
     public void end() {
-        appendUntil(() -> newest().endsAll(), () -> Ending.ALL);
+        inBoth(Series::end);
     }
 
     /** Ends one term. Those that wait together share a record. */
     public void revoke(long term) {
-        doomed.add(term);
-        try {
-            appendUntil(() -> hasEnded(term), () -> revoking(term));
-        } finally {
-            doomed.remove(term);
-        }
+        inBoth(series -> series.revoke(term));
     }
 
-    private Ending revoking(long term) {
-        Ending last = newest().ending;
-        return last == null
-                ? Ending.ALL
-                : new Ending(
-                        false,
-                        Stream.concat(Stream.concat(last.revoked.stream(), Stream.of(term)), doomed.stream())
-                                .distinct()
-                                .toList());
-    }
-
-    private void appendUntil(BooleanSupplier isDone, Supplier<Ending> next) {
-        if (isDone.getAsBoolean()) {
-            return;
-        }
-        awaitTurn();
-        try {
-            IoClass.LOG.run(() -> {
-                for (int failures = 0; !isDone.getAsBoolean(); ) {
-                    try {
-                        append(next);
-                    } catch (StoreException e) {
-                        if (++failures == FAILED_WRITES) {
-                            throw e;
-                        }
-                    }
-                }
-            });
-        } finally {
-            writing.unlock();
-        }
-    }
-
-    /** The number is taken first: if a later record is learned meanwhile, that number is no longer free. */
-    private void append(Supplier<Ending> next) {
-        if (!isListed) {
-            readListed();
-            return;
-        }
-        Newest last = newest();
-        if (last.endsAll()) {
-            return;
-        }
-        long number = last.number + 1;
-        Ending ending = next.get();
-        if (Envelope.TENURE.create(records, Ordinals.descending(number), ending)) {
-            learn(number, ending);
-        } else if (!read(number)) {
-            throw StoreException.vanished(records.location() + "/" + Ordinals.descending(number));
-        } else if (!newest().endsAll()) {
-            look();
-        }
-    }
-
-    /**
-     * For its own process, every few seconds. That looks only behind the newest record, and so would miss a rival's which took
-     * the number of a lost one.
-     */
+    /** See {@link Series#mend}. */
     void mend() {
-        Newest known = newest();
-        if (known.number < 0 || known.ending == null || platform.nanoTime() - mendedNanos < MENDS_APART.toNanos()) {
-            return;
-        }
-        mendedNanos = platform.nanoTime();
-        if (!isStored(known.number, known.ending)) {
+        if (!first.mend() || !mirror.mend()) {
             end();
         }
     }
 
-    private boolean isStored(long number, Ending ending) {
-        String name = Ordinals.descending(number);
-        try {
-            Ending stored = Envelope.TENURE.read(records, name, Ending.class);
-            return stored == null ? Envelope.TENURE.create(records, name, ending) : stored.equals(ending);
-        } catch (CorruptException damaged) {
-            return false;
+    private void inBoth(Consumer<Series> step) {
+        if (isRemote) {
+            SideBySide.run(platform, List.of(() -> step.accept(first), () -> step.accept(mirror)));
+        } else {
+            step.accept(first);
+            step.accept(mirror);
         }
-    }
-
-    private void awaitTurn() {
-        try {
-            if (writing.tryLock(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
-                return;
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        throw LedgerlineException.busy("The coordinator has been ending a term for " + PATIENCE.toSeconds()
-                + " s; the store may be slow. Try again.");
-    }
-
-    private Newest newest() {
-        return Objects.requireNonNull(newest.get());
     }
 }

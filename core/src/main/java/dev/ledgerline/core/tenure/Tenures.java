@@ -7,7 +7,6 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The tenures of a store, as one process knows them. Thread-safe. */
 public final class Tenures {
     public static final String FOLDER = Catalog.FOLDER + "_tenures/";
+    public static final String MIRRORS = Catalog.FOLDER + "_tenure-mirrors/";
 
     /** A record that revokes them all still leaves in {@linkplain Store#ONE_WRITE_BYTES one write}. */
     static final int MOST_TERMS = 1024;
@@ -102,6 +102,6 @@ public final class Tenures {
     }
 
     private Tenure open(long id, boolean isNew) {
-        return new Tenure(id, isNew, root.under(FOLDER + HexFormat.of().toHexDigits(id)), platform, resources.io());
+        return new Tenure(id, isNew, root, platform, resources.io());
     }
 }

@@ -16,7 +16,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.tenure.Tenure;
+import dev.ledgerline.core.tenure.Ending;
 import dev.ledgerline.core.write.merge.MergePlan;
 import dev.ledgerline.core.write.merge.TaskResult;
 import java.nio.charset.StandardCharsets;
@@ -74,7 +74,7 @@ public final class Inspector {
             case BARE_RESULT -> Change.class;
             case COMPACTION -> Snapshot.class;
             case JOB -> Object.class;
-            case TENURE -> Tenure.Ending.class;
+            case TENURE -> Ending.class;
             case CATALOG -> Catalog.contentOf(name);
             case USE, WITNESS, BACKUP, COPY_INDEX, FORMAT_3_BACKUP, FORMAT_3_COPY_INDEX, INTENT, PREPARED, MESSAGE ->
                 Object.class;

@@ -49,6 +49,7 @@ class ChecksUnderLoadTest {
     @ValueSource(ints = {3, 8})
     void theMainJobMakesAtMost600ReadsASecond(int coordinators) {
         DistantLoad.Result result = DistantLoad.run(coordinators);
+        System.out.println(coordinators + " coordinators: " + result);
 
         assertThat(result.getsPerSecond()).as("%s", result).isLessThanOrEqualTo(600);
         assertThat(result.readP99()).as("%s", result).isLessThanOrEqualTo(56);

@@ -10,7 +10,10 @@ import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Fills the sequencer's pipeline with a burst of writes, and disturbs it while those are in flight. */
@@ -20,6 +23,7 @@ final class Contention {
     private final World world;
     private final Machine machine;
     private final String tableId;
+    private final Set<Long> bereaved = new HashSet<>();
 
     /** Never opens the table, and so answers from what it remembers of the log's end. */
     private Ledger lister;
@@ -41,6 +45,10 @@ final class Contention {
         world.faults.whileSlotIsHeldUp(() -> {
             if (world.chance(30)) {
                 soon(machine, () -> usurp(client));
+                Long tenure = world.truth.tenure();
+                if (tenure != null && world.chance(50)) {
+                    machine.start(() -> loseRecord(tenure));
+                }
             }
         });
         for (int left = 4 + world.random.nextInt(MOST_WRITES - 3); left > 0; left--) {
@@ -82,6 +90,25 @@ final class Contention {
                 new Tenures(ledger.store(), ledger.resources()).get(tenure).end();
                 world.truth.count("tenure ended for another table");
             });
+        }
+    }
+
+    /** Waits for a takeover's record, and takes it or its mirror before the fence can land. Each tenure suffers that once. */
+    private void loseRecord(long tenure) {
+        String folder = (world.chance(50) ? Tenures.FOLDER : Tenures.MIRRORS)
+                + HexFormat.of().toHexDigits(tenure) + "/";
+        List<String> before = world.store.objects().list(folder, "", 1);
+        for (int waits = 0; waits < 10 * world.scenario.slotMillis(); waits++) {
+            machine.sleep(Duration.ofMillis(1));
+            List<String> newest = world.store.objects().list(folder, "", 1);
+            if (!newest.equals(before)) {
+                if (bereaved.add(tenure)) {
+                    world.truth.count("record lost");
+                    world.scheduler.note(newest + " is lost");
+                    world.store.objects().delete(newest);
+                }
+                return;
+            }
         }
     }
 

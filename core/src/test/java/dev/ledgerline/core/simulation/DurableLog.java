@@ -12,7 +12,7 @@ import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.TableFixture;
-import dev.ledgerline.core.tenure.Tenure;
+import dev.ledgerline.core.tenure.Ending;
 import dev.ledgerline.core.tenure.Tenures;
 import java.util.HexFormat;
 import java.util.List;
@@ -208,10 +208,12 @@ final class DurableLog {
     private boolean isUnended() {
         Store objects = world.store.objects();
         if (tenure != null) {
-            return objects
-                    .list(Tenures.FOLDER + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE)
-                    .stream()
-                    .map(record -> Envelope.TENURE.read(objects, record, Tenure.Ending.class))
+            return Stream.of(Tenures.FOLDER, Tenures.MIRRORS)
+                    .flatMap(series ->
+                            objects
+                                    .list(series + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE)
+                                    .stream())
+                    .map(record -> Envelope.TENURE.read(objects, record, Ending.class))
                     .noneMatch(ending -> ending.endsAll() || ending.revoked().contains(term));
         }
         String id = HexFormat.of().toHexDigits(term);

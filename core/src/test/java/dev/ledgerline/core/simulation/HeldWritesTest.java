@@ -13,10 +13,13 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slot and its copy are on their way, and the checks beside them have passed. What happens then must show after the write. */
 class HeldWritesTest {
@@ -61,6 +64,26 @@ class HeldWritesTest {
             TableFixture.takeOver(command());
             objects.delete(records());
         }));
+    }
+
+    /** The successor has listed the log. The slot then lands, and is looked after, before the fence. */
+    @ParameterizedTest
+    @ValueSource(strings = {Tenures.FOLDER, Tenures.MIRRORS})
+    void andIfEitherRecordIsLostBeforeTheFence(String folder) {
+        bench.run(() -> {
+            Table table = begin();
+            Bench.Node command = bench.start("");
+            List<String> lost = new ArrayList<>();
+            command.store.at(0, Kind.CREATE.of("/fence"), () -> {
+                lost.addAll(objects.list(folder, "", 100));
+                objects.delete(lost);
+                command.sleep(SHORT.plusMillis(200));
+            });
+
+            assertNotAcknowledgedAsLost(table, SHORT, () -> command.start(() -> TableFixture.takeOver(command())));
+
+            assertThat(lost).hasSize(1);
+        });
     }
 
     @Test

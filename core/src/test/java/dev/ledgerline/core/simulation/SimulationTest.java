@@ -51,6 +51,7 @@ class SimulationTest {
                     .containsKeys("range lent", "range lent amid disagreement")
                     .containsKeys(
                             "marker lost",
+                            "record lost",
                             "outsider served",
                             "removed folder",
                             "drop without a seal",

@@ -31,14 +31,14 @@ class StoreRequestsTest {
     private record Cost(long requests, long listings, long roundTrips) {}
 
     @ParameterizedTest(name = "remote: {0}, after a pause of {1} s")
-    @CsvSource({"true,0,8,2", "true,5,8,2", "false,0,9,9", "false,5,9,9"})
+    @CsvSource({"true,0,9,2", "true,5,9,2", "false,0,10,10", "false,5,10,10"})
     void aCommit(boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt("sequencer", remote, pauseSeconds, this::commit))
                 .isEqualTo(new Cost(requests, 0, roundTrips));
     }
 
     @ParameterizedTest(name = "remote: {0}")
-    @CsvSource({"true,9,3", "false,10,10"})
+    @CsvSource({"true,10,3", "false,11,11"})
     void aCommitThatNeedsItsFile(boolean remote, int requests, int roundTrips) {
         definition = TableFixture.DEFINITION;
 
@@ -47,12 +47,12 @@ class StoreRequestsTest {
 
     @ParameterizedTest(name = "at the {0}, remote: {1}, after a pause of {2} s")
     @CsvSource({
-        "sequencer,true,0,4,1",
-        "follower,true,0,4,1",
-        "follower,true,5,4,1",
-        "sequencer,false,0,4,4",
-        "follower,false,0,5,5",
-        "follower,false,5,5,5"
+        "sequencer,true,0,5,1",
+        "follower,true,0,5,1",
+        "follower,true,5,5,1",
+        "sequencer,false,0,5,5",
+        "follower,false,0,6,6",
+        "follower,false,5,6,6"
     })
     void aRead(String address, boolean remote, int pauseSeconds, int requests, int roundTrips) {
         assertThat(costAt(address, remote, pauseSeconds, StoreRequestsTest::read))

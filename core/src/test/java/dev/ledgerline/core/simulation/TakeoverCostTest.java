@@ -30,11 +30,11 @@ class TakeoverCostTest {
         Cost one = cost(false, 1, 0);
         Cost many = cost(false, TABLES, 0);
 
-        assertThat(one.writes).isEqualTo(2);
-        assertThat(many.writes).isEqualTo(1 + TABLES);
+        assertThat(one.writes).isEqualTo(3);
+        assertThat(many.writes).isEqualTo(2 + TABLES);
         assertThat(one.roundTrips).isEqualTo(3);
         assertThat(many.roundTrips).isEqualTo(3);
-        assertThat(many.requests).isLessThanOrEqualTo(TABLES * (one.requests - 1) + 1);
+        assertThat(many.requests).isLessThanOrEqualTo(TABLES * (one.requests - 2) + 2);
     }
 
     @Test

@@ -99,9 +99,7 @@ final class Cluster implements AutoCloseable {
 
     /** The same table at the same time, with no process running. */
     Cluster fork() {
-        ManualClock twin = new ManualClock(clock.randomLong());
-        twin.advance(Duration.ofMillis(clock.nowMillis() - twin.nowMillis()));
-        return new Cluster(model.copy(), twin, store.durableObjects());
+        return new Cluster(model.copy(), twinOfClock(), store.durableObjects());
     }
 
     /** A process that takes the table over whenever it writes. */
@@ -121,6 +119,17 @@ final class Cluster implements AutoCloseable {
 
     private Node start(String address, boolean isFarAway) {
         return start(address, isFarAway, TestResources.create(96 << 20, 1 << 30, clock, Cores.inline()));
+    }
+
+    /** A command for which time passes while the others' clocks stand still. */
+    Node startWithOwnClock() {
+        return start("", false, TestResources.create(96 << 20, 1 << 30, twinOfClock(), Cores.inline()));
+    }
+
+    private ManualClock twinOfClock() {
+        ManualClock twin = new ManualClock(clock.randomLong());
+        twin.advance(Duration.ofMillis(clock.nowMillis() - twin.nowMillis()));
+        return twin;
     }
 
     /** A coordinator whose local directory outlasts it. */

@@ -324,7 +324,9 @@ class FeedRacesTest {
 
     private void assertOnlyChecks(List<StoreStep> steps) {
         assertThat(steps).noneMatch(Kind.LIST.of(""));
-        List<String> ofTerm = isOldStore ? List.of(".*/terms/.*", ".*/ended/.*") : List.of(Tenures.FOLDER + ".*");
+        List<String> ofTerm = isOldStore
+                ? List.of(".*/terms/.*", ".*/ended/.*")
+                : List.of(Tenures.FOLDER + ".*", Tenures.MIRRORS + ".*");
         List<String> wanted = Stream.concat(ofTerm.stream(), Stream.of(".*/fence", "_catalog/t/\\d+", ".*/log/.*\\d"))
                 .toList();
         List<StoreStep> reads = steps.stream().filter(Kind.READ.of("")).toList();

@@ -33,14 +33,14 @@ class SequencerProofTest {
     }
 
     @Test
-    void theSequencerMakesTheFourChecksOfEachRead() {
+    void theSequencerMakesTheFiveChecksOfEachRead() {
         List<StoreStep> ofFollower = follower.store.recordSteps();
         List<StoreStep> ofSequencer = sequencer.store.recordSteps();
 
         assertThat(List.of(follower.version(), follower.version())).containsOnly(2L);
 
         assertThat(ofFollower).isEmpty();
-        assertThat(ofSequencer).filteredOn(Kind.READ.of("")).hasSize(8);
+        assertThat(ofSequencer).filteredOn(Kind.READ.of("")).hasSize(10);
     }
 
     @Test
@@ -160,12 +160,12 @@ class SequencerProofTest {
 
         assertThat(List.of(follower.version(), follower.version())).containsOnly(2L);
         assertThat(steps).noneMatch(Kind.LIST.of(""));
-        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(8);
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(10);
 
         follower.proofLink = Cluster.Delivery::arrive;
         cluster.clock.advance(Duration.ofSeconds(1));
         assertThat(follower.version()).isEqualTo(2);
-        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(8);
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(10);
     }
 
     @Test

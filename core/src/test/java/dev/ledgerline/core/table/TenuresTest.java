@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One process leads three tables, and others end its terms. */
 @Timeout(60)
@@ -68,6 +70,7 @@ class TenuresTest {
                 .filteredOn(step -> !step.name().contains("/folder-"))
                 .satisfiesExactly(
                         step -> assertThat(step).matches(RECORD),
+                        step -> assertThat(step).matches(Kind.CREATE.of(Tenures.MIRRORS)),
                         step -> assertThat(step).matches(FENCE),
                         step -> assertThat(step).matches(FENCE),
                         step -> assertThat(step).matches(FENCE));
@@ -125,6 +128,21 @@ class TenuresTest {
         sequencer.append(1);
 
         assertThat(served).containsExactly(3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Tenures.FOLDER, Tenures.MIRRORS})
+    void norIfAReaderHasServedTheSlotInFlightAndEitherOfItsRecordsIsLost(String folder) {
+        List<Long> served = new ArrayList<>();
+        sequencer.pauseAt(Kind.CREATED.of("/log/"), () -> {
+            served.add(cluster.startWithOwnClock().version());
+            objects.delete(objects.list(folder, "", 100));
+            served.add(sequencer.table().log().head().current().version());
+        });
+
+        sequencer.append(1);
+
+        assertThat(served).containsExactly(3L, 3L);
     }
 
     @Test

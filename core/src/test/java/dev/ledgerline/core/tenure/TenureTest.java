@@ -47,7 +47,7 @@ class TenureTest {
         owner.get(term.tenure()).look();
 
         assertThat(owner.get(term.tenure()).hasEnded(term.id())).isTrue();
-        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(3);
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(2 * 3);
     }
 
     @Test

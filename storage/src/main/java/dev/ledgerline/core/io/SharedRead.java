@@ -37,10 +37,10 @@ public final class SharedRead<S> {
     /** How far apart a waiter begins reads, as a share of the median time of one. The journal has the choice: one-proof.md. */
     public enum Haste {
         /** Others wait in line behind it. */
-        URGENT(0.2, 0.5),
-        USUAL(0.2, 0.4),
+        URGENT(0.2, 0.55),
+        USUAL(0.2, 0.45),
         /** It runs beside something slower. */
-        RELAXED(1.25, 1.25),
+        RELAXED(1.5, 1.5),
         /** It asks another process, which does the hedging. */
         RELAYED(0, 0);
 
