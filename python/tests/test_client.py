@@ -16,6 +16,18 @@ ONE = pa.table({"id": [1], "name": ["a"]})
 
 
 class ClientTest(rig.Cluster):
+    def test_comments_are_set_and_removed(self) -> None:
+        rows = pa.table({"id": [1], "box": [{"w": 2}]})
+        table = self.client.create_table("hr.noted", rows, comment="Parcels", column_comments={"box.w": "in cm"})
+        self.assertEqual((table.comment(), table.column_comments()), ("Parcels", {"box.w": "in cm"}))
+        self.assertEqual(table.set_comment("Its number", "id"), 1)
+        table.set_comment(None, "box.w")
+        table.set_comment(None)
+        table.append(rows)
+        self.assertEqual((table.comment(), table.column_comments()), (None, {"id": "Its number"}))
+        with self.assertRaisesRegex(ledgerline.BadRequestError, "no column absent"):
+            table.set_comment("x", "absent")
+
     def test_tables_are_listed_by_namespace_and_dropped(self) -> None:
         names = ["eu.fin.b", "eu.a", "default.c", "plain", "eu.B", "europe.d"]
         for name in names:

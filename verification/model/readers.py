@@ -137,7 +137,8 @@ class Trino(IeeeReader):
         return not term.has_nan() and not (term.column.kind == "float" and term.equates(0, math.inf, -math.inf))
 
     def _select(self, what: str, read: Read) -> str:
-        source = f"ledger.default.{read.table.name} {_as_of('FOR', read)}"
+        schema, _, name = read.table.name.rpartition(".")
+        source = f'ledger."{schema or "default"}".{name} {_as_of("FOR", read)}'
         return self.shell.ask(f"SELECT {what} FROM {source} WHERE {read.where.sql('trino')}").strip()
 
 
@@ -159,7 +160,7 @@ class PyIceberg(IeeeReader):
         return self.load(read.table.name + ("" if read.is_newest else f"@{read.tag or read.version}")).scan(where)
 
     def load(self, name: str) -> Any:
-        return load_catalog("ledger", uri=self.url + "/iceberg").load_table(("default", name))
+        return load_catalog("ledger", uri=self.url + "/iceberg").load_table(name if "." in name else ("default", name))
 
     def can_ask(self, term: Term) -> bool:
         return super().can_ask(term) and not {math.inf, -math.inf} & set(term.values)

@@ -27,6 +27,8 @@ NAMES = ["a", "b", "c", "d", "e", "f", "g"]
 KEY_KINDS = ("byte", "short", "integer", "long", "string")
 ANCHOR = Column(2, BOX + "kept", "integer")
 """A struct must keep one of its first fields."""
+NAMESPACES = ["", "team.", "team.eu."]
+"""A rename moves the table on to the next."""
 
 
 class Steps:
@@ -38,7 +40,7 @@ class Steps:
         self.serials = itertools.count(ANCHOR.serial + 1)
         self.ids = itertools.count()
         self.epochs = itertools.count()
-        self.names = (f"t{seed}_{number}" for number in itertools.count())
+        self.names = (f"{NAMESPACES[(seed + n) % len(NAMESPACES)]}t{seed}_{n}" for n in itertools.count())
         self.keys: set[int] = set()
         self.backup: tuple[str, State, set[int]] | None = None
         self.deck: list[Callable[[], None]] = []
@@ -61,6 +63,7 @@ class Steps:
             rows = [self.append, self.merge, self.update, self.delete]
             columns = [self.add_column, self.rename_column, self.swap_columns, self.drop_column, self.widen_column]
             table = [self.optimize, self.vectors, self.key, self.tag, self.restore, self.rename, self.back_up]
+            table += [self.comment]
             others = [self.negate, self.insert_missing, self.merge_in_spark, self.commit_own_file, self.append_again]
             others += [self.merge_events, self.append_folders, self.commit_lost_file]
             others += [self.overwrite_partitions, self.replace_where]
@@ -299,6 +302,14 @@ class Steps:
 
     def checkpoint(self) -> None:
         self._keep_rows("checkpoint")
+
+    def comment(self) -> None:
+        column, text = self.random.choice(self.table.newest.columns), f'It\'s "{max(self.table.versions)}", = ü'
+        option, clause = f"--column-comment={column.name}={text}", f"ALTER COLUMN {column.name} COMMENT {text!r}"
+        self._alter(self._spark_at_times(), option, clause)
+        self._note(self.table.newest)
+        if self.client.table(self.table.name).column_comments().get(column.name) != text:
+            raise FailedError(f"{column.name} lacks its comment")
 
     def age(self) -> None:
         """So many versions follow that the Iceberg catalog lists only those that hold an app's last epoch."""

@@ -28,6 +28,13 @@ def optional_sql(argument: str, value: object) -> str | None:
     return None if value is None else sql(argument, value)
 
 
+def comment(value: object) -> str | None:
+    """None if it is empty."""
+    if not isinstance(value, str | None):
+        raise _misfit("comment", value, "text or None")
+    return value or None
+
+
 def assignments(values: object) -> dict[str, str]:
     if not isinstance(values, Mapping) or not values:
         raise BadRequestError("""Give at least one column with its value as SQL text, as in {"status": "'lost'"}.""")

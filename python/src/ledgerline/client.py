@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from datetime import timedelta
 
 from . import _arguments
+from ._comments import with_comments
 from ._input import schema_of
 from ._routes import TableRoutes
 from ._schema import schema_json
@@ -52,6 +53,8 @@ class Client:
         retention: timedelta | str | None = None,
         checkpoint_interval: int | None = None,
         properties: Mapping[str, str] | None = None,
+        comment: str | None = None,
+        column_comments: Mapping[str, str] | None = None,
     ) -> Table:
         """Makes an empty table, with the settings of the command `create`. Raises ConflictError if it exists.
 
@@ -59,13 +62,14 @@ class Client:
         """
         routes = TableRoutes(self._transport, name)
         settings = {
+            "comment": _arguments.comment(comment),
             "upkeep": upkeep,
             "clusterBy": ",".join(_arguments.names("cluster_by", cluster_by)) or None,
             "targetFileSize": None if target_size is None else str(target_size),
             "deletionVectors": "true" if _arguments.flag("deletion_vectors", deletion_vectors) else None,
         }
         definition = {
-            "schema": schema_json(schema_of(schema)),
+            "schema": with_comments(schema_json(schema_of(schema)), column_comments or {}),
             "partitionBy": _arguments.names("partition_by", partition_by),
             "indexColumns": _arguments.names("index_columns", index_columns),
             "keyColumns": _arguments.names("key_columns", key_columns),

@@ -1,5 +1,6 @@
 """One table."""
 
+import json
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import datetime
 
@@ -7,11 +8,13 @@ import pyarrow as pa
 
 from . import _append, _arguments, _log, _overwrite, _statement
 from ._changed_rows import ChangedRows
+from ._comments import comments_in
 from ._input import as_arrow
 from ._plan import Plan
 from ._rewrite import rewrite
 from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of
+from ._transport import Request, is_json
 from .errors import BadRequestError
 from .records import Appended, Change, Changed, Commit, DataFile
 from .scan import Scan
@@ -32,6 +35,23 @@ class Table:
 
     def schema(self) -> pa.Schema:
         return arrow_schema(columns_of(self._routes.describe()))
+
+    def comment(self) -> str | None:
+        text: str | None = self._routes.describe().get("properties", {}).get("comment")
+        return text
+
+    def column_comments(self) -> dict[str, str]:
+        """Of the columns that have one. A struct's field is `box.width`."""
+        return comments_in(self._routes.describe()["schema"])
+
+    def set_comment(self, text: str | None, column: str | None = None) -> int:
+        """Of the table, or of one column. None removes it. Returns the version."""
+        if not isinstance(column, str | None):
+            raise BadRequestError(f"'column' must be text, not {type(column).__name__}.")
+        text = _arguments.comment(text)
+        change = {"properties": {"comment": text}} if column is None else {"comments": {column: text}}
+        request = Request("PATCH", "", json.dumps(change).encode(), is_write=True, is_whole=is_json)
+        return int(self._routes.send(request).json()["version"])
 
     def append(
         self, rows: object, *, app: str | None = None, epoch: int | None = None, author: str | None = None

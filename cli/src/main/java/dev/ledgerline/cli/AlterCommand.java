@@ -75,6 +75,9 @@ final class AlterCommand extends TableCommand {
     private KeyOption key = new KeyOption();
 
     @Mixin
+    private CommentOptions comments = new CommentOptions();
+
+    @Mixin
     private OutputOption output = new OutputOption();
 
     @Override
@@ -83,6 +86,7 @@ final class AlterCommand extends TableCommand {
         unset.forEach(name -> changes.put(name, null));
         changes.putAll(properties);
         changes.putAll(packing.properties());
+        changes.putAll(comments.properties());
 
         List<Field> added = new ArrayList<>();
         Map<String, List<Field>> fields = new LinkedHashMap<>();
@@ -93,14 +97,21 @@ final class AlterCommand extends TableCommand {
         ColumnChanges existing = new ColumnChanges(
                 Columns.newNames(renamed), Columns.references(dropped), Columns.newTypes(widened), fields);
         TableChange change = new TableChange(
-                added, retention, changes, indexes.indexColumns(), indexes.keyColumns(), existing, null);
+                added,
+                retention,
+                changes,
+                indexes.indexColumns(),
+                indexes.keyColumns(),
+                existing,
+                null,
+                comments.ofColumns());
         if (newName != null) {
             rename(table, newName, change);
             return;
         } else if (change.changesNothing()) {
             throw LedgerlineException.badRequest(
                     "Say what to change, with --add-column, --rename-column, --drop-column, --widen-column, --retention,"
-                            + " --property, --index-columns, --key-columns, --upkeep, --cluster-by, --target-size or --rename-to.");
+                            + " --comment, --column-comment, --property, --index-columns, --key-columns, --upkeep, --cluster-by, --target-size or --rename-to.");
         }
         output.printVersion("Altered " + table.name() + " in", table.alter(change, key.value()));
     }

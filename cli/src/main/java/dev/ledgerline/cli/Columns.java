@@ -11,12 +11,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads columns as they are typed on a command line: {@code day date, price decimal(10,2)}. */
 final class Columns {
     static final String HELP = "Names and types, such as 'day date, id long, \"Net kg\" decimal(10,2)'.";
 
     private static final Pattern COLUMN = Pattern.compile("(.+?)[\\s:]+(\\w+\\s*(?:\\([^(]*\\))?)", Pattern.DOTALL);
+
+    private static final Pattern COMMENT = Pattern.compile("((?:\"[^\"]*+\"|[^=\"]++)++)=(.*)", Pattern.DOTALL);
 
     private Columns() {}
 
@@ -89,6 +92,20 @@ final class Columns {
             putOnce(names, sides.get(0), to.get(to.size() - 1));
         }
         return names;
+    }
+
+    /** Reads items of the form {@code COLUMN=TEXT}. Quotes mean something only in the name. */
+    static Map<String, @Nullable String> comments(List<String> arguments) {
+        Map<String, String> comments = new HashMap<>();
+        for (String item : arguments) {
+            Matcher sides = COMMENT.matcher(item);
+            if (!sides.matches()) {
+                throw LedgerlineException.badRequest(
+                        "'" + item + "' is not COLUMN=TEXT. Put a name that has an equals sign in quotes.");
+            }
+            putOnce(comments, sides.group(1), sides.group(2));
+        }
+        return new HashMap<>(comments);
     }
 
     private static <T> void putOnce(Map<String, T> changes, String column, T change) {

@@ -2,6 +2,7 @@ package dev.ledgerline.cli;
 
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.ColumnNames;
@@ -65,11 +66,14 @@ final class CreateCommand implements Callable<Integer> {
     private PackingOptions packing = new PackingOptions();
 
     @Mixin
+    private CommentOptions comments = new CommentOptions();
+
+    @Mixin
     private OutputOption output = new OutputOption();
 
     @Override
     public Integer call() throws IOException {
-        TableDefinition definition = definition();
+        TableDefinition definition = Comments.changing(definition(), comments.ofColumns());
         try (LedgerlineClient client = coordinators.connect()) {
             client.create(name, definition);
         }
@@ -88,6 +92,7 @@ final class CreateCommand implements Callable<Integer> {
                 base.root(),
                 base.withProperties(properties)
                         .withProperties(packing.properties())
+                        .withProperties(comments.properties())
                         .properties(),
                 base.fieldIds(),
                 Objects.requireNonNullElse(indexes.indexColumns(), base.indexColumns()),

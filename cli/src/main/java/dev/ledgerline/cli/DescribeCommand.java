@@ -8,6 +8,7 @@ import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.UpkeepStatus;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.AtOptions;
@@ -84,7 +85,13 @@ final class DescribeCommand extends TableCommand {
         if (!info.keyColumns().isEmpty()) {
             summary.row("Key columns", String.join(", ", info.keyColumns()));
         }
-        info.properties().forEach((name, value) -> summary.row("Property", name + "=" + value));
+        info.properties().forEach((name, value) -> {
+            if (name.equals(Comments.KEY)) {
+                summary.row("Comment", value);
+            } else {
+                summary.row("Property", name + "=" + value);
+            }
+        });
         return info.root() == null ? summary : summary.row("Imported from", info.root());
     }
 
@@ -127,7 +134,8 @@ final class DescribeCommand extends TableCommand {
     }
 
     private static TextTable columns(TableInfo info) {
-        TextTable columns = new TextTable().row("COLUMN", "TYPE");
+        boolean hasComments = info.schema().stream().anyMatch(field -> Comments.of(field) != null);
+        TextTable columns = new TextTable().row("COLUMN", "TYPE", "", hasComments ? "COMMENT" : "");
         for (Field field : info.schema()) {
             JsonNode type = Json.mapper().valueToTree(field.type());
             columns.row(
@@ -135,7 +143,8 @@ final class DescribeCommand extends TableCommand {
                     type.isTextual() ? type.asText() : type.path("type").asText(),
                     info.partitionBy().contains(field.name())
                             ? "partition"
-                            : field.physicalName().equals(field.name()) ? "" : "stored as " + field.physicalName());
+                            : field.physicalName().equals(field.name()) ? "" : "stored as " + field.physicalName(),
+                    Comments.of(field));
         }
         return columns;
     }

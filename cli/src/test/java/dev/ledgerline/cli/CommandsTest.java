@@ -91,6 +91,17 @@ class CommandsTest {
     }
 
     @Test
+    void aNamespaceIsListedAndCommentsAreShown() throws IOException {
+        product.output("create", "sales.orders", "--schema=id long, kg double", "--comment=Paid", "--column-comment=id=a=\"b");
+        product.output("create", "sales.eu.orders", "--schema=id long");
+        assertThat(product.output("tables", "--namespace=sales")).isEqualTo("sales.orders\n");
+        assertThat(product.output("describe", "sales.orders")).contains("Paid", "a=\"b");
+
+        product.output("alter", "sales.orders", "--comment=", "--column-comment=id=", "--rename-column=kg:net", "--column-comment=net=Weighed, dry");
+        assertThat(product.output("describe", "sales.orders")).contains("Weighed, dry").doesNotContain("Paid", "a=");
+    }
+
+    @Test
     void committedFilesArePlannedAndExplained() throws IOException {
         assertThat(product.output("files", table, "--where", "kg > 500", "--format", "paths"))
                 .isEqualTo("day=2026-12-01/schwer ü.parquet\n");

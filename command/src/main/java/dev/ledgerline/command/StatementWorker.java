@@ -29,7 +29,10 @@ public final class StatementWorker implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration RENEWALS_APART = Lease.DURATION.dividedBy(4);
 
-    private final String id = UUID.randomUUID().toString();
+    /** The status page shows it, so it tells which process this is. */
+    private final String id = "pid" + ProcessHandle.current().pid() + "-"
+            + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+
     private final LedgerlineClient client;
     private final StatementHandler handler;
     private final Semaphore places;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.rows.query.OutputFormat;
 import dev.ledgerline.rows.query.Query;
 import java.io.StringWriter;
@@ -39,6 +40,29 @@ class CatalogViewsTest {
             })
     void everyTableIsListed(String sql) {
         assertThat(print(sql)).isEqualTo("name\nfinance.rates\nparcels\n");
+    }
+
+    @Test
+    void aNamespaceIsListedByItselfAndDefaultHoldsTheNamesWithoutADot() {
+        assertThat(print("SHOW TABLES FROM finance")).isEqualTo("name\nfinance.rates\n");
+        assertThat(print("SHOW TABLES FROM \"default\"")).isEqualTo("name\nparcels\n");
+        assertThat(print("SELECT city FROM \"default\".parcels")).isEqualTo("city\nOslo\n");
+
+        cluster.append("default.parcels", "id,city\n2,Rome\n");
+        try {
+            assertThatThrownBy(() -> print("FROM \"default\".parcels")).hasMessageContaining("could mean");
+            assertThat(print("SELECT city FROM \"default.parcels\"")).isEqualTo("city\nRome\n");
+        } finally {
+            cluster.client.table("default.parcels").drop();
+        }
+    }
+
+    @Test
+    void aColumnsCommentIsShown() {
+        cluster.client.table("parcels").alter(TableChange.ofComment("city", "Where it goes"));
+
+        assertThat(print("SELECT column_comment AS c FROM information_schema.columns WHERE c IS NOT NULL"))
+                .isEqualTo("c\nWhere it goes\n");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Periods;
 import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.ColumnChanges;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
@@ -39,7 +40,11 @@ public final class Definitions {
 
     /** Those that are properties to Ledgerline too. */
     private static final List<String> OWN = Stream.concat(
-                    Stream.of(TableProperties.ISOLATION, TableProperties.DELETION_VECTORS, CharPadding.PROPERTY),
+                    Stream.of(
+                            TableProperties.ISOLATION,
+                            TableProperties.DELETION_VECTORS,
+                            CharPadding.PROPERTY,
+                            Comments.KEY),
                     UpkeepSettings.PROPERTIES.stream())
             .toList();
 
@@ -166,6 +171,13 @@ public final class Definitions {
         for (TableChange change : changes) {
             if (change instanceof TableChange.AddColumn add && add.fieldNames().length == 1) {
                 request.withArrayProperty("addColumns").addPOJO(fieldOf(add));
+            } else if (change instanceof TableChange.UpdateColumnComment comment) {
+                request.withObjectProperty("comments").put(reference(comment.fieldNames()), comment.newComment());
+            } else if (change instanceof TableChange.SetProperty set
+                    && set.property().equals(Comments.KEY)
+                    && set.value().isEmpty()) {
+                // This is how Spark passes COMMENT ON TABLE ... IS NULL.
+                request.withObjectProperty("properties").putNull(Comments.KEY);
             } else if (change instanceof TableChange.ColumnChange column && RunningStatement.isAlter()) {
                 putInto(request.withObjectProperty("changeColumns"), column, table);
             } else if (change instanceof TableChange.SetProperty set
@@ -247,7 +259,7 @@ public final class Definitions {
                 change instanceof TableChange.ColumnChange one ? " of " + String.join(".", one.fieldNames()) : "";
         String remedy = change instanceof TableChange.UpdateColumnType ? " Cast new values to the column's type." : "";
         return LedgerlineException.badRequest(
-                "ALTER TABLE can add a column or field at the end, rename, drop or widen one, and set the retention, the"
+                "ALTER TABLE can add a column or field at the end, rename, drop or widen one, and set comments, the retention, the"
                         + " isolation, deletionVectors, upkeep, clusterBy, targetFileSize, indexColumns or keyColumns. A MERGE can add whole"
                         + " columns. Ledgerline cannot do this "
                         + change.getClass().getSimpleName() + column + "." + remedy);

@@ -3,7 +3,9 @@ package dev.ledgerline.spark;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Namespaces;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.spark.dml.Replanning;
 import dev.ledgerline.spark.rules.ResolveOverwrites;
@@ -15,16 +17,19 @@ import dev.ledgerline.spark.write.Staged;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
+import org.apache.spark.sql.catalyst.plans.logical.CreateNamespace;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.NamespaceChange;
 import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.StagingTableCatalog;
+import org.apache.spark.sql.connector.catalog.SupportsNamespaces;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableChange;
 import org.apache.spark.sql.connector.catalog.TableInfo;
@@ -40,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * spark.sql.catalog.ledger.coordinator http://a:7420,http://b:7420
  * </pre>
  */
-public final class LedgerlineCatalog implements StagingTableCatalog {
+public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNamespaces {
     /** Each but the last has met a twin statement that failed just then. */
     private static final int ATTEMPTS = 8;
 
@@ -83,17 +88,66 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     }
 
     @Override
-    public Identifier[] listTables(String[] namespace) throws NoSuchNamespaceException {
-        requireNone(namespace);
-        return cluster.client().tables().stream()
+    public Identifier[] listTables(String[] namespace) {
+        return Namespaces.shortNames(List.of(namespace), cluster.client().tables()).stream()
                 .map(table -> Identifier.of(namespace, table))
                 .toArray(Identifier[]::new);
     }
 
-    private static void requireNone(String[] namespace) throws NoSuchNamespaceException {
-        if (namespace.length > 0) {
-            throw new NoSuchNamespaceException(namespace);
+    @Override
+    public String[][] listNamespaces() {
+        return listNamespaces(new String[0]);
+    }
+
+    @Override
+    public String[][] listNamespaces(String[] parent) {
+        return Namespaces.below(List.of(parent), cluster.client().tables()).stream()
+                .map(levels -> levels.toArray(String[]::new))
+                .toArray(String[][]::new);
+    }
+
+    /** Any can be used without being created. Only CREATE NAMESPACE is told otherwise, so that it succeeds. */
+    @Override
+    public boolean namespaceExists(String[] namespace) {
+        return RunningStatement.find()
+                        .filter(statement -> statement.analyzed() instanceof CreateNamespace)
+                        .isEmpty()
+                || isInUse(namespace);
+    }
+
+    private boolean isInUse(String[] namespace) {
+        return Namespaces.isInUse(List.of(namespace), cluster.client().tables());
+    }
+
+    @Override
+    public Map<String, String> loadNamespaceMetadata(String[] namespace) {
+        return Map.of();
+    }
+
+    @Override
+    public void createNamespace(String[] namespace, Map<String, String> properties) {
+        if (!Set.of(SupportsNamespaces.PROP_OWNER).containsAll(properties.keySet())) {
+            throw noNamespaceProperties();
         }
+    }
+
+    @Override
+    public void alterNamespace(String[] namespace, NamespaceChange... changes) {
+        throw noNamespaceProperties();
+    }
+
+    private static LedgerlineException noNamespaceProperties() {
+        return LedgerlineException.badRequest(
+                "A namespace is only a part of its tables' names, and has no comment, location or properties.");
+    }
+
+    @Override
+    public boolean dropNamespace(String[] namespace, boolean cascade) {
+        if (isInUse(namespace)) {
+            throw LedgerlineException.badRequest("The namespace " + String.join(".", namespace)
+                    + " is in use, and nothing was dropped. It ends with the last of its tables, so drop each.");
+        }
+        return true;
     }
 
     @Override
@@ -144,11 +198,12 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     /** A table that awaits the rows of its CREATE TABLE AS does not exist yet, but can be dropped. */
     private LedgerlineTable load(Identifier table, LedgerlineTable.Purpose purpose) throws NoSuchTableException {
         try {
-            var info = client(table).describe();
+            TableClient client = client(table);
+            var info = client.describe();
             if (info.awaitsRows() && !RunningStatement.isDrop()) {
                 throw new NoSuchTableException(table);
             }
-            return new LedgerlineTable(cluster, table.name(), info, purpose);
+            return tableOf(table, client, info, purpose);
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.NOT_FOUND) {
                 throw new NoSuchTableException(table);
@@ -158,7 +213,17 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     }
 
     private LedgerlineTable load(Identifier table, At at, LedgerlineTable.Purpose purpose) {
-        return new LedgerlineTable(cluster, table.name(), client(table).describe(at), purpose);
+        TableClient client = client(table);
+        return tableOf(table, client, client.describe(at), purpose);
+    }
+
+    private LedgerlineTable tableOf(
+            Identifier spelled,
+            TableClient client,
+            dev.ledgerline.api.TableInfo info,
+            LedgerlineTable.Purpose purpose) {
+        Spellings.note(info.id(), name, spelled);
+        return new LedgerlineTable(cluster, client.name(), info, purpose);
     }
 
     private LedgerlineTable travel(Identifier table, At at) {
@@ -167,22 +232,19 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     }
 
     private TableClient client(Identifier table) {
-        if (table.namespace().length > 0) {
-            throw LedgerlineException.notFound(
-                    "Ledgerline has no namespaces. Write " + name + "." + table.name() + ".");
-        }
-        return cluster.client().table(table.name());
+        LedgerlineClient client = cluster.client();
+        return client.table(
+                Namespaces.resolve(List.of(table.namespace()), table.name(), full -> client.tablesNamed(full)
+                        .contains(full)));
     }
 
     @Override
-    public Table createTable(Identifier table, TableInfo info)
-            throws TableAlreadyExistsException, NoSuchNamespaceException {
+    public Table createTable(Identifier table, TableInfo info) throws TableAlreadyExistsException {
         return create(table, info, false);
     }
 
     @Override
-    public StagedTable stageCreate(Identifier table, TableInfo info)
-            throws TableAlreadyExistsException, NoSuchNamespaceException {
+    public StagedTable stageCreate(Identifier table, TableInfo info) throws TableAlreadyExistsException {
         for (int attempt = 1; ; attempt++) {
             LedgerlineTable created = create(table, info, true);
             Filler filler = Filler.join(created.ref());
@@ -201,7 +263,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     }
 
     @Override
-    public StagedTable stageCreateOrReplace(Identifier table, TableInfo info) throws NoSuchNamespaceException {
+    public StagedTable stageCreateOrReplace(Identifier table, TableInfo info) {
         try {
             return tableExists(table) ? stageReplace(table, info) : stageCreate(table, info);
         } catch (NoSuchTableException | TableAlreadyExistsException raced) {
@@ -214,16 +276,16 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
      * first to commit wins.
      */
     private LedgerlineTable create(Identifier table, TableInfo info, boolean toFill)
-            throws TableAlreadyExistsException, NoSuchNamespaceException {
-        requireNone(table.namespace());
+            throws TableAlreadyExistsException {
+        TableClient client = client(table);
         Schemas.requireUnpadded(info.schema());
         TableDefinition definition = Definitions.of(info);
         for (int attempt = 1; ; attempt++) {
-            LedgerlineException conflict = tryCreate(table.name(), definition, toFill);
+            LedgerlineException conflict = tryCreate(client.name(), definition, toFill);
             boolean isNew = conflict == null;
             dev.ledgerline.api.TableInfo found;
             try {
-                found = client(table).describe();
+                found = client.describe();
             } catch (LedgerlineException e) {
                 if (e.code() != ErrorCode.NOT_FOUND) {
                     throw e;
@@ -235,11 +297,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
             // Another statement may have taken even a new table's place by now.
             boolean isSame = found.definition().equals(definition);
             if (toFill ? isSame && (isNew || found.awaitsRows()) : isNew) {
-                return new LedgerlineTable(cluster, table.name(), found, LedgerlineTable.Purpose.WRITE);
+                return tableOf(table, client, found, LedgerlineTable.Purpose.WRITE);
             } else if (isNew || !found.awaitsRows()) {
                 throw new TableAlreadyExistsException(table);
             }
-            Staged.dropIfUnused(client(table).withId(found.id()));
+            Staged.dropIfUnused(client.withId(found.id()));
         }
     }
 
@@ -268,10 +330,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
             present.ref().client().alter(change);
             if (RunningStatement.isAlter()) {
                 // Spark renews its caches after a write, but not after ALTER TABLE.
-                var session = RunningStatement.find().orElseThrow().sparkSession();
-                session.sharedState()
-                        .cacheManager()
-                        .recacheTableOrView(session, Trees.seq(List.of(name, table.name())), false);
+                Spellings.renewCaches(present.ref());
             }
         }
         return loadTable(table);
@@ -299,10 +358,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog {
     @Override
     public void renameTable(Identifier from, Identifier to) throws NoSuchTableException {
         // Spark passes the new name as it was written, so it may begin with this catalog's.
-        boolean isQualified = to.namespace().length == 1 && to.namespace()[0].equalsIgnoreCase(name);
+        List<String> levels = List.of(to.namespace());
+        boolean isQualified = !levels.isEmpty() && levels.get(0).equalsIgnoreCase(name);
         load(from, LedgerlineTable.Purpose.READ)
                 .ref()
                 .client()
-                .renameTo(isQualified ? to.name() : client(to).name());
+                .renameTo(Namespaces.fullName(levels.subList(isQualified ? 1 : 0, levels.size()), to.name()));
     }
 }

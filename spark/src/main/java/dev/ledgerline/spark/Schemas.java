@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.Field;
 import java.util.Collection;
 import java.util.List;
@@ -47,6 +48,12 @@ public final class Schemas {
                     .startsWith(COLUMN_MAPPING));
         }
         return List.of(Json.readRequest(Json.toBytes(struct.path("fields")), Field[].class));
+    }
+
+    public static boolean differInCommentsAtMost(List<Field> fields, StructType schema) {
+        JsonNode struct = Json.readRequest(schema.json().getBytes(UTF_8), JsonNode.class);
+        List<Field> others = List.of(Json.readRequest(Json.toBytes(struct.path("fields")), Field[].class));
+        return toSpark(Comments.without(fields)).equals(toSpark(Comments.without(others)));
     }
 
     /** By the default settings, since a session's can have Spark keep CHAR and VARCHAR as types. */

@@ -3,8 +3,10 @@ package dev.ledgerline.trino;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Namespaces;
 import dev.ledgerline.api.Summary;
 import dev.ledgerline.api.SummaryRequest;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
@@ -32,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,11 +46,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables as one transaction sees them: each at the version that it had when it was first named. */
 final class LedgerlineMetadata implements ConnectorMetadata {
-    private static final String SCHEMA = "default";
-
     private final LedgerlineClient client;
     private final ScannedTables tables;
     private final TrinoTypes types;
+    private final Map<SchemaTableName, String> fullNames = new ConcurrentHashMap<>();
     private final Map<String, Optional<TableScan>> newest = new ConcurrentHashMap<>();
     private final Map<TableScan, Boolean> hasFiles = new ConcurrentHashMap<>();
 
@@ -59,16 +61,22 @@ final class LedgerlineMetadata implements ConnectorMetadata {
 
     @Override
     public List<String> listSchemaNames(ConnectorSession session) {
-        return List.of(SCHEMA);
+        return Namespaces.used(namesInLowerCase());
     }
 
     @Override
     public List<SchemaTableName> listTables(ConnectorSession session, Optional<String> schema) {
-        if (!schema.orElse(SCHEMA).equals(SCHEMA)) {
-            return List.of();
-        }
+        return namesInLowerCase().stream()
+                .filter(name -> Namespaces.isListed(name)
+                        && schema.map(Namespaces.of(name)::equals).orElse(true))
+                .map(name -> new SchemaTableName(Namespaces.of(name), Namespaces.shortName(name)))
+                .toList();
+    }
+
+    /** Trino gives every name in lower case. */
+    private List<String> namesInLowerCase() {
         return Failures.translating(client::tables).stream()
-                .map(name -> new SchemaTableName(SCHEMA, name))
+                .map(name -> name.toLowerCase(Locale.ROOT))
                 .distinct()
                 .toList();
     }
@@ -81,17 +89,23 @@ final class LedgerlineMetadata implements ConnectorMetadata {
             Optional<ConnectorTableVersion> end) {
         if (start.isPresent()) {
             throw new TrinoException(StandardErrorCode.NOT_SUPPORTED, "A range of versions cannot be read. Name one.");
-        } else if (!table.getSchemaName().equals(SCHEMA)) {
-            return null;
         }
         ZoneId zone = session.getTimeZoneKey().getZoneId();
         return Failures.translating(() -> end.isPresent()
-                        ? find(table.getTableName(), TimeTravel.at(end.get(), zone))
-                        : newest.computeIfAbsent(table.getTableName(), name -> find(name, At.newest())))
+                        ? find(fullName(table), TimeTravel.at(end.get(), zone))
+                        : newest.computeIfAbsent(fullName(table), name -> find(name, At.newest())))
                 .orElse(null);
     }
 
-    /** Trino gives every name in lower case. */
+    private String fullName(SchemaTableName table) {
+        return fullNames.computeIfAbsent(
+                table,
+                spelled -> Namespaces.resolve(
+                        Namespaces.levelsOf(table.getSchemaName()),
+                        table.getTableName(),
+                        name -> !client.tablesNamed(name).isEmpty()));
+    }
+
     private Optional<TableScan> find(String name, At at) {
         List<String> spellings = client.tablesNamed(name);
         if (spellings.size() > 1) {
@@ -115,7 +129,8 @@ final class LedgerlineMetadata implements ConnectorMetadata {
 
     private Optional<TableScan> unlessDropped(SchemaTableName table) {
         try {
-            return find(table.getTableName(), At.newest());
+            return find(
+                    Namespaces.fullName(Namespaces.levelsOf(table.getSchemaName()), table.getTableName()), At.newest());
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.NOT_FOUND) {
                 return Optional.empty();
@@ -126,14 +141,22 @@ final class LedgerlineMetadata implements ConnectorMetadata {
 
     @Override
     public SchemaTableName getTableName(ConnectorSession session, ConnectorTableHandle table) {
-        return new SchemaTableName(SCHEMA, ((TableScan) table).name());
+        String name = ((TableScan) table).name();
+        return Namespaces.isListed(name.toLowerCase(Locale.ROOT))
+                ? new SchemaTableName(Namespaces.of(name), Namespaces.shortName(name))
+                : new SchemaTableName(Namespaces.DEFAULT, name);
     }
 
     @Override
     public ConnectorTableMetadata getTableMetadata(ConnectorSession session, ConnectorTableHandle table) {
+        TableDefinition definition = ((TableScan) table).definition();
+        List<ColumnMetadata> columns = columnsOf(table)
+                .map(column -> ColumnMetadata.builderFrom(column.metadata())
+                        .setComment(definition.column(column.name()).map(Comments::of))
+                        .build())
+                .toList();
         return new ConnectorTableMetadata(
-                getTableName(session, table),
-                columnsOf(table).map(TableColumn::metadata).toList());
+                getTableName(session, table), columns, Map.of(), Optional.ofNullable(Comments.of(definition)));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.ledgerline.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.command.Launcher;
 import dev.ledgerline.command.Product;
 import dev.ledgerline.s3.S3Server;
@@ -33,6 +34,24 @@ record CatalogIT(Cluster cluster) {
         for (String absent : List.of("absent", "other.listed", "\"no/name?\"")) {
             assertThatThrownBy(() -> cluster.rows("TABLE " + absent)).hasMessageContaining("does not exist");
         }
+    }
+
+    @Test
+    void aNamespaceIsASchemaAndCommentsAreShown() throws IOException {
+        cluster.append("Finance.invoices", "{\"id\":1}");
+        cluster.append("finance.eu.rates", "{\"id\":2}");
+        cluster.client.table("Finance.invoices").alter(TableChange.ofComment("id", "The number"));
+        cluster.client.table("Finance.invoices").alter(new TableChange(null, null, Map.of("comment", "Sent")));
+
+        assertThat(cluster.rows("SHOW SCHEMAS")).contains("[default]", "[finance]", "[finance.eu]");
+        assertThat(cluster.rows("SHOW TABLES FROM finance")).containsExactly("[invoices]");
+        assertThat(cluster.rows("SHOW TABLES")).noneMatch(row -> row.contains("invoices"));
+        assertThat(cluster.rows("TABLE finance.invoices UNION ALL TABLE \"finance.invoices\""))
+                .containsExactly("[1]", "[1]");
+        assertThat(cluster.rows("TABLE \"finance.eu\".rates")).containsExactly("[2]");
+        assertThat(cluster.rows("DESCRIBE finance.invoices")).containsExactly("[id, bigint, , The number]");
+        assertThat(cluster.rows("SHOW CREATE TABLE finance.invoices").toString())
+                .contains("COMMENT 'Sent'");
     }
 
     @Test

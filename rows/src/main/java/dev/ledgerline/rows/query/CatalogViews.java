@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.rows.duck.Engine;
@@ -48,8 +49,20 @@ final class CatalogViews {
             case "information_schema.tables" ->
                 Optional.of(shapedLike(name, "SELECT *, 'BASE TABLE' AS table_type FROM " + tables()));
             case "information_schema.columns" -> Optional.of(shapedLike(name, "FROM " + columns()));
-            default -> Optional.empty();
+            default ->
+                node.path("show_type").asText().equals("SHOW_FROM") ? Optional.of(inNamespace(node)) : Optional.empty();
         };
+    }
+
+    private String inNamespace(JsonNode show) {
+        String catalog = show.path("catalog_name").asText();
+        String namespace = (catalog.isEmpty() ? "" : catalog + ".")
+                + show.path("schema_name").asText();
+        return engine.fill("name VARCHAR", rows -> {
+            for (String table : client.tables(namespace)) {
+                rows.beginRow().append(table).endRow();
+            }
+        });
     }
 
     private static String nameOf(JsonNode node) {
@@ -81,7 +94,7 @@ final class CatalogViews {
 
     private String columns() {
         String declarations =
-                "table_name VARCHAR, column_name VARCHAR, ordinal_position INTEGER, is_nullable VARCHAR, data_type VARCHAR";
+                "table_name VARCHAR, column_name VARCHAR, ordinal_position INTEGER, is_nullable VARCHAR, data_type VARCHAR, COLUMN_COMMENT VARCHAR";
         return engine.fill(declarations, rows -> {
             for (String table : client.tables()) {
                 int position = 0;
@@ -92,6 +105,7 @@ final class CatalogViews {
                             .append(++position)
                             .append(column.nullable() ? "YES" : "NO")
                             .append(Sql.type(column.type()))
+                            .append(Comments.of(column))
                             .endRow();
                 }
             }

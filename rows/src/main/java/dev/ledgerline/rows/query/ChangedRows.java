@@ -4,6 +4,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.DataFile;
@@ -58,7 +59,8 @@ public final class ChangedRows {
                     "The feed must start after a version from 0 to " + version + ", not " + printed + ".");
         }
         if (version != info.version()
-                && !table.describe(At.version(version)).schema().equals(info.schema())) {
+                && !Comments.without(table.describe(At.version(version)).schema())
+                        .equals(Comments.without(info.schema()))) {
             throw LedgerlineException.conflict(
                     "The table's columns have changed. To go on with the new ones, start again after version " + printed
                             + ".",

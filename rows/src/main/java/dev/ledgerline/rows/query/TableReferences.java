@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.Namespaces;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
@@ -50,7 +51,7 @@ record TableReferences(String sql, Map<String, Reference> views) {
             List<String> path = new ArrayList<>();
             node.at("/qualified_name/path").forEach(part -> path.add(part.asText()));
             String joined = String.join(".", path);
-            String dotted = path.size() > 1 ? find(joined, tables) : null;
+            String dotted = path.size() > 1 ? findDotted(path, tables) : null;
             String table = dotted != null || !isOwn(path) ? dotted : find(name, tables);
             if (table == null) {
                 String whole = path.size() > 1 ? joined : name;
@@ -101,6 +102,17 @@ record TableReferences(String sql, Map<String, Reference> views) {
                 .path("map")
                 .forEach(cte -> localNames.add(cte.path("key").asText()));
         node.forEach(child -> collect(child, references, localNames));
+    }
+
+    private static @Nullable String findDotted(List<String> path, Function<String, List<String>> tablesNamed) {
+        List<String> levels = new ArrayList<>(path.subList(0, path.size() - 1));
+        if (levels.get(0).equalsIgnoreCase(Namespaces.DEFAULT)) {
+            levels.set(0, Namespaces.DEFAULT);
+        }
+        String meant = find(
+                Namespaces.resolve(levels, path.get(path.size() - 1), name -> find(name, tablesNamed) != null),
+                tablesNamed);
+        return meant != null ? meant : find(String.join(".", path), tablesNamed);
     }
 
     private static @Nullable String find(String name, Function<String, List<String>> tablesNamed) {

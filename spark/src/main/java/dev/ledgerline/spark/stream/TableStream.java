@@ -178,8 +178,8 @@ public final class TableStream implements MicroBatchStream, SupportsTriggerAvail
     /** A query's columns are fixed, so it would drop the values of a new one for good. */
     private void requireSameColumns(long version) {
         if (version > table.version()
-                && !Schemas.toSpark(table.client().describe(At.version(version)).schema())
-                        .equals(layout.schema())) {
+                && !Schemas.differInCommentsAtMost(
+                        table.client().describe(At.version(version)).schema(), layout.schema())) {
             throw new LedgerlineException(
                     ErrorCode.CONFLICT,
                     "The schema of '" + table.name()

@@ -90,22 +90,29 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
         }
         int dot = name.indexOf('.');
         String bare = name.substring(dot + 1);
-        List<LedgerlineCatalog> catalogs = settings.entrySet().stream()
-                .filter(setting -> setting.getKey().startsWith(CATALOGS)
-                        && setting.getValue().equals(LedgerlineCatalog.class.getName()))
-                .map(setting -> setting.getKey().substring(CATALOGS.length()))
-                .filter(catalog -> dot < 0 || catalog.equals(name.substring(0, dot)))
-                .map(SparkSession.active().sessionState().catalogManager()::catalog)
-                .map(LedgerlineCatalog.class::cast)
-                .toList();
+        List<LedgerlineCatalog> catalogs = catalogsIn(settings, dot < 0 ? null : name.substring(0, dot));
         if (bare.equals(table.name()) && catalogs.stream().anyMatch(catalog -> catalog.serves(table))) {
             return true;
         }
-        if (catalogs.stream().noneMatch(catalog -> catalog.lists(bare))) {
-            throw LedgerlineException.badRequest("The setting " + SETTINGS + READ_VERSION + "." + name
-                    + " names no table, so nothing was written. RESET it, and spell the name as SHOW TABLES does.");
+        if (catalogs.stream().noneMatch(catalog -> catalog.lists(bare))
+                && catalogsIn(settings, null).stream().noneMatch(catalog -> catalog.lists(name))) {
+            throw LedgerlineException.badRequest(
+                    "The setting " + SETTINGS + READ_VERSION + "." + name
+                            + " names no table, so nothing was written. RESET it, and spell the name as `ledgerline tables` does.");
         }
         return false;
+    }
+
+    /** Ledgerline's, or only the one of this name. */
+    private static List<LedgerlineCatalog> catalogsIn(Map<String, String> settings, @Nullable String name) {
+        return settings.entrySet().stream()
+                .filter(setting -> setting.getKey().startsWith(CATALOGS)
+                        && setting.getValue().equals(LedgerlineCatalog.class.getName()))
+                .map(setting -> setting.getKey().substring(CATALOGS.length()))
+                .filter(catalog -> name == null || catalog.equals(name))
+                .map(SparkSession.active().sessionState().catalogManager()::catalog)
+                .map(LedgerlineCatalog.class::cast)
+                .toList();
     }
 
     private static long versionOf(TableRef table, String stated) {

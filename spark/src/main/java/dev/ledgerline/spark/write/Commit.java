@@ -10,6 +10,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.transport.Refusal;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.staging.WrittenFolder;
+import dev.ledgerline.spark.Spellings;
 import dev.ledgerline.spark.TableRef;
 import dev.ledgerline.spark.dml.MatchedColumns;
 import dev.ledgerline.spark.scan.FileSelection;
@@ -103,6 +104,7 @@ public record Commit(
                 folder.requireStillHolds(newFiles());
             }
             new TableStore(table).withdraw(Handle.notes(written));
+            Spellings.renewCachesIfSeveral(table);
         }
         return true;
     }
