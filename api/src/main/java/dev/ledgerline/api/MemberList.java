@@ -17,6 +17,9 @@ public record MemberList(String self, List<Member> members) {
     /** In the replies of a coordinator that refuses small requests early. Copies and repeats would only add to its load. */
     public static final String OVERLOADED_HEADER = "Ledgerline-Overloaded";
 
+    /** In the replies of a coordinator at which writes are late, but keep finishing. A copy would join the same queue. */
+    public static final String BACKLOG_HEADER = "Ledgerline-Backlog";
+
     /** In a request, the id of the only process that may serve it. In the reply to {@code /health}, that of its sender. */
     public static final String ID_HEADER = "Ledgerline-Member";
 

@@ -1,5 +1,7 @@
 package dev.ledgerline.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
@@ -50,8 +52,9 @@ class OverloadTest extends Fakes {
         }
     }
 
-    @Test
-    void aRequestThatWaitsAtAnOverloadedCoordinatorIsHedgedOnlyOnceThatHasEnded() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"Ledgerline-Overloaded", "Ledgerline-Backlog"})
+    void aWriteWhoseCoordinatorExplainsItsWaitIsHedgedOnlyOnceThatHasEnded(String header) throws Exception {
         AtomicInteger copies = new AtomicInteger();
         CountDownLatch held = new CountDownLatch(1);
         FakeCoordinator.Script holdsTheFirst = request -> {
@@ -62,7 +65,7 @@ class OverloadTest extends Fakes {
             return FakeCoordinator.never();
         };
         List<FakeCoordinator> both = List.of(coordinator(holdsTheFirst), coordinator(holdsTheFirst));
-        both.forEach(fake -> fake.health = overloaded(fake.health));
+        both.forEach(fake -> fake.health = saying(header, fake.health));
         SteppedTransport time =
                 new SteppedTransport(both.get(0).url() + "," + both.get(1).url());
         try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
@@ -83,7 +86,7 @@ class OverloadTest extends Fakes {
 
     @Test
     void aCoordinatorThatSaysItIsOverloadedGetsFewRepeats() throws Exception {
-        FakeCoordinator fake = answering(overloaded(FakeCoordinator.problem(ErrorCode.BUSY)));
+        FakeCoordinator fake = answering(saying("Ledgerline-Overloaded", FakeCoordinator.problem(ErrorCode.BUSY)));
         TableClient table = client(Duration.ofMillis(700), fake).table("t").withId("first");
 
         assertThat(failureOf(() -> table.commit(ONE_FILE)).code()).isEqualTo(ErrorCode.BUSY);
@@ -91,7 +94,7 @@ class OverloadTest extends Fakes {
         assertThat(fake.received).hasSizeLessThanOrEqualTo(3);
     }
 
-    private static String overloaded(String reply) {
-        return reply.replaceFirst("\r\n", "\r\nLedgerline-Overloaded: true\r\n");
+    private static String saying(String header, String reply) {
+        return reply.replaceFirst("\r\n", "\r\n" + header + ": true\r\n");
     }
 }

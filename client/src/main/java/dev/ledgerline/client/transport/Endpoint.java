@@ -44,6 +44,7 @@ final class Endpoint {
     private volatile Standing standing = Standing.TRUSTED;
     private volatile boolean asksToBeAvoided;
     private volatile boolean saidOverloaded;
+    private volatile boolean saidBacklog;
     private volatile @Nullable String digest;
     private volatile @Nullable String takenDigest;
     private volatile boolean closed;
@@ -160,6 +161,7 @@ final class Endpoint {
         digest = reply.header(MemberList.DIGEST_HEADER);
         asksToBeAvoided = reply.header(MemberList.AVOID_HEADER) != null;
         saidOverloaded = reply.header(MemberList.OVERLOADED_HEADER) != null;
+        saidBacklog = reply.header(MemberList.BACKLOG_HEADER) != null;
     }
 
     boolean asksToBeAvoided() {
@@ -171,7 +173,16 @@ final class Endpoint {
     }
 
     boolean saysOverloaded() {
-        return saidOverloaded && clock.getAsLong() - lastHeardNanos < OVERLOAD_BELIEVED_NANOS;
+        return saidOverloaded && isBelieved();
+    }
+
+    /** Whether it has said why that request is late, so that neither a copy nor an early probe is of use. */
+    boolean explainsDelayOf(Request request) {
+        return (saidOverloaded || (saidBacklog && request.isWrite())) && isBelieved();
+    }
+
+    private boolean isBelieved() {
+        return clock.getAsLong() - lastHeardNanos < OVERLOAD_BELIEVED_NANOS;
     }
 
     /** Whether it says so, or has lately refused a request and still has others of this client's. More could only add to that. */

@@ -29,6 +29,10 @@ final class Race {
         return first;
     }
 
+    Request request() {
+        return request;
+    }
+
     Hedging hedging() {
         return hedging;
     }

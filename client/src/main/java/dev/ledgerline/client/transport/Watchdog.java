@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A coordinator that is silent while a request is late there is asked for {@code /health}. If that too goes
  *       unanswered, or says that the store is out of reach, its requests are aborted and so retried elsewhere.
  *   <li>A small request is {@linkplain Hedging hedged} if it is unanswered for unusually long, or that probe is. A
- *       coordinator that says it is overloaded gets no hedge, and causes none for as long as it answers.
+ *       coordinator that says it is overloaded gets no hedge, and causes none for as long as it answers. Nor does
+ *       a write cause one while its coordinator is working a backlog off.
  *   <li>An avoided coordinator is trusted again once it answers a real read promptly, so no caller is the test.
  *       There is at most one such read for each attempt of a caller's: thousands of mostly idle clients would otherwise
  *       keep a cluster overloaded with their tests alone.
@@ -163,7 +164,7 @@ final class Watchdog implements AutoCloseable {
         if (silent < waited) {
             allowed = Math.max(Math.max(allowed, QUIET_NANOS), waited / 4);
         }
-        return silent > LONGEST_QUIET_NANOS || (silent > allowed && !endpoint.saysOverloaded());
+        return silent > LONGEST_QUIET_NANOS || (silent > allowed && !endpoint.explainsDelayOf(race.request()));
     }
 
     /** For how long a probe has been under way, if nothing at all has been heard since it began. */
@@ -201,7 +202,7 @@ final class Watchdog implements AutoCloseable {
     private boolean mayHedge(Race race, Endpoint other) {
         Attempt first = race.first();
         boolean isSilent = unansweredNanos(first.endpoint()) >= QUIET_NANOS;
-        if (!isSilent && (first.endpoint().saysOverloaded() || other.saysOverloaded())) {
+        if (!isSilent && (first.endpoint().explainsDelayOf(race.request()) || other.saysOverloaded())) {
             return false;
         } else if (other.isOverloaded()) {
             return race.hedging().trySpend();

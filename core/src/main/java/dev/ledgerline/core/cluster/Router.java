@@ -1,5 +1,7 @@
 package dev.ledgerline.core.cluster;
 
+import dev.ledgerline.core.upkeep.compaction.Errand;
+import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
@@ -44,6 +46,7 @@ public final class Router {
     private final Peers peers;
     private final StoreProof proof;
     private final CurrentLeader currentLeader;
+    private final Compactor compactor;
     private final Batches batches;
     private final Recovery recovery;
     private final Failover failover;
@@ -57,6 +60,7 @@ public final class Router {
      * @param complainer the address of a sender that does not hear the receiver
      * @param motion for a receiver that is not that sequencer
      * @param batch sealed requests of this kind, in the place of one
+     * @param errand from the sequencer of that term, for a receiver that follows it
      * @param leftMillis for how much longer the request's client will wait, if it has said
      */
     private record Forwarded(
@@ -67,6 +71,7 @@ public final class Router {
             @Nullable String complainer,
             Heirs.@Nullable Motion motion,
             @Nullable List<byte[]> batch,
+            @Nullable Errand errand,
             @Nullable Long leftMillis) {}
 
     public Router(
@@ -76,6 +81,7 @@ public final class Router {
             StoreProbe probe,
             StoreProof proof,
             CurrentLeader currentLeader,
+            Compactor compactor,
             Recovery recovery) {
         this.table = table;
         this.head = table.head();
@@ -85,8 +91,10 @@ public final class Router {
         this.proof = proof;
         this.batches = new Batches(table, this::deliver, this::sealBatch);
         this.currentLeader = currentLeader;
+        this.compactor = compactor;
         this.recovery = recovery;
         this.failover = new Failover(table, peers, members, probe, proof, new PeerLine());
+        compactor.delegateTo(new Deputies(peers, members, this::sendErrand));
         head.outlastTermsWith(failover::outlast);
         table.takeover().endTenuresOf(sequencer -> peers.suspicion(sequencer.address()) >= 1);
     }
@@ -155,7 +163,18 @@ public final class Router {
 
     private byte[] sealBatch(Entry.Fence sequencer, List<byte[]> batch) {
         long term = sequencer.term();
-        return Envelope.MESSAGE.seal(new Forwarded(term, proof.present(term), null, null, null, null, batch, null));
+        return Envelope.MESSAGE.seal(
+                new Forwarded(term, proof.present(term), null, null, null, null, batch, null, null));
+    }
+
+    private Reply sendErrand(String address, Errand errand) {
+        long term = table.sequencer().term();
+        byte[] sealed = Envelope.MESSAGE.seal(
+                new Forwarded(term, proof.present(term), null, null, null, null, null, errand, null));
+        return replyOf(
+                address,
+                peers.call(address, table.name(), sealed, health -> health != Health.SOUND)
+                        .finish());
     }
 
     private byte[] seal(
@@ -169,6 +188,7 @@ public final class Router {
                 request,
                 stated,
                 complainer,
+                null,
                 null,
                 null,
                 left == null ? null : left.toMillis()));
@@ -226,6 +246,13 @@ public final class Router {
         }
         if (motion != null) {
             return Pending.done(Reply.answering(Request.Answer.of(failover.consider(motion)), null));
+        }
+        if (forwarded.errand() != null) {
+            return Pending.done(
+                    head.peek().isSequencedBy(forwarded.term())
+                            ? Reply.answering(
+                                    new Request.Answer(0, null, compactor.perform(forwarded.errand()), false), null)
+                            : Reply.DISOWNED);
         }
         if (!head.leads(head.peek())) {
             // A takeover reads the log itself.
@@ -354,7 +381,7 @@ public final class Router {
         private byte[] seal(Heirs.Motion motion) {
             long term = motion.sequencer().term();
             return Envelope.MESSAGE.seal(
-                    new Forwarded(term, proof.present(term), null, null, null, motion, null, null));
+                    new Forwarded(term, proof.present(term), null, null, null, motion, null, null, null));
         }
     }
 

@@ -25,13 +25,13 @@ final class Pipeline {
     private static final int MOST_SLOTS_PER_WRITE = 14;
 
     /** Each slot costs several requests and waits for all before it, so a busy table is quicker with fewer (journal/the-serial-step-comes-first.md). */
-    private static final int FEWEST_SLOTS_PER_WRITE = 4;
+    private static final int FEWEST_SLOTS_PER_WRITE = 3;
 
     /** With so many proposals in flight, a table counts as wholly busy. */
-    private static final int BUSY_PROPOSALS = 20;
+    private static final int BUSY_PROPOSALS = 27;
 
     /** Writes that seem slow may only be waiting for a core, and a longer gap would add to that. */
-    private static final Duration LONGEST_GAP = Duration.ofMillis(30);
+    private static final Duration LONGEST_GAP = Duration.ofMillis(50);
 
     /** As they do in a process without background work. */
     private static final int PILE_OF_MILESTONES = 500;

@@ -96,7 +96,7 @@ final class OpenTable {
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs, findings));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
         this.self = peers.self();
-        this.router = new Router(table, peers, members, probe, proof, currentLeader, recovery);
+        this.router = new Router(table, peers, members, probe, proof, currentLeader, jobs.compactor(), recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         SequencerProof.attach(
                 table,

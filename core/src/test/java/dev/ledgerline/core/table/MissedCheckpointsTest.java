@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.store.StoreStep;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +49,25 @@ class MissedCheckpointsTest {
             cluster.assertDurable();
             b.outliveRetention();
             cluster.assertDurable();
+        }
+    }
+
+    @Test
+    void aSuccessorFoldsNothingAgainThatItsPredecessorHasFolded() {
+        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
+            Node a = cluster.start();
+            a.store.failAlways(Kind.CREATE.of("checkpoints/"));
+            commit(cluster, a, 13);
+            a.ledger.checkpointDue();
+            Node b = cluster.start();
+            commit(cluster, b, 1);
+            List<StoreStep> steps = b.store.recordSteps();
+
+            writeAllDue(b);
+
+            // One run of files and one of keys, for the last two commits.
+            assertThat(steps).filteredOn(Kind.CREATE.of("runs/")).hasSize(2);
+            assertThat(rootVersions(b)).contains(3L, 6L, 9L, 12L, 14L);
         }
     }
 

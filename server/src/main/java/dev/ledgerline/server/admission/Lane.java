@@ -135,6 +135,12 @@ public final class Lane {
         return overload.isOverloaded() && nanoClock.getAsLong() - shedsFromNanos >= 0;
     }
 
+    /** Whether it is working a backlog of writes off. */
+    public synchronized boolean isDraining() {
+        long now = nanoClock.getAsLong();
+        return windows.values().stream().anyMatch(window -> window.isDraining(waiting.size() > 0, now));
+    }
+
     /** Answers {@code busy} to new work that has waited so long. That is no sign of an overload. */
     public void turnAway(Duration waited, String detail) {
         long now = nanoClock.getAsLong();

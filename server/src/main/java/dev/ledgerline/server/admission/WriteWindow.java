@@ -92,12 +92,21 @@ final class WriteWindow {
         return isStrict(nowNanos) ? beyondFinished >= LEAST : beyondFinished >= LEAST_FOR_PATIENT && isLate(nowNanos);
     }
 
+    /** Whether writes are late although many finish. */
+    boolean isDraining(boolean areOthersWaiting, long nowNanos) {
+        return finishedLately(nowNanos) >= LEAST && (areOthersWaiting || oldestNanos(nowNanos) > dueNanos());
+    }
+
     private boolean isStrict(long nowNanos) {
         return nowNanos - strictUntilNanos < 0;
     }
 
     private boolean isLate(long nowNanos) {
-        return !begun.isEmpty() && nowNanos - begun.iterator().next().sinceNanos > dueNanos() / 2;
+        return oldestNanos(nowNanos) > dueNanos() / 2;
+    }
+
+    private long oldestNanos(long nowNanos) {
+        return begun.isEmpty() ? 0 : nowNanos - begun.iterator().next().sinceNanos;
     }
 
     boolean isIdle(long nowNanos) {

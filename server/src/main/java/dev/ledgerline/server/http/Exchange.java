@@ -314,6 +314,9 @@ public final class Exchange implements Caller {
         if (traffic.isShedding()) {
             setHeader(MemberList.OVERLOADED_HEADER, true);
         }
+        if (traffic.hasBacklog()) {
+            setHeader(MemberList.BACKLOG_HEADER, true);
+        }
         if (!failed) {
             beforeSuccess.run();
         }

@@ -17,6 +17,7 @@ final class Traffic {
     private final Set<Exchange> exchanges = ConcurrentHashMap.newKeySet();
     private final Set<String> damagedPaths = ConcurrentHashMap.newKeySet();
     private volatile boolean isShedding;
+    private volatile boolean hasBacklog;
 
     Traffic(Admission admission, Executor threads, Observer observer) {
         this.admission = admission;
@@ -46,6 +47,10 @@ final class Traffic {
         return isShedding;
     }
 
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
     void add(Exchange exchange) {
         exchanges.add(exchange);
     }
@@ -66,6 +71,7 @@ final class Traffic {
     void enforceDeadlines() {
         admission.enforceDeadlines();
         isShedding = admission.isShedding();
+        hasBacklog = admission.commits().isDraining();
         for (Exchange exchange : exchanges) {
             if (exchange.stalledNanos() > MAX_STALL.toNanos()) {
                 exchange.cutOff();

@@ -244,6 +244,28 @@ class LaneTest {
     }
 
     @Test
+    void aLaneIsDrainingOnlyWhileWritesAreLateAndManyFinish() {
+        Lane lane = shedding(1000);
+        write(lane, "a", 100);
+        finish(30);
+        assertThat(lane.isDraining()).isFalse();
+
+        pass(lane, Duration.ofSeconds(1));
+        assertThat(lane.isDraining()).isFalse();
+        finish(30);
+        assertThat(lane.isDraining()).isTrue();
+
+        finish(40);
+        assertThat(lane.isDraining()).isFalse();
+    }
+
+    private void finish(int count) {
+        for (int i = 0; i < count; i++) {
+            writes.remove().accept(Duration.ZERO);
+        }
+    }
+
+    @Test
     void aSequencerThatIsSlowOverEachWriteStillGetsManyFromPatientClients() {
         Lane lane = shedding(1000);
         write(lane, "a", 1);

@@ -60,6 +60,11 @@ public final class Relayout {
         return new Relayout(bornSlot, files, List.of());
     }
 
+    /** For a merge of records that was done elsewhere. */
+    public static Relayout ofRecords(long bornSlot, RecordKind shelf, List<DatedRun> inputs, RunRef merged) {
+        return new Relayout(bornSlot, null, List.of(replacing(shelf, inputs, merged)));
+    }
+
     public static Relayout mergingRecords(
             Storage storage, RecordKind shelf, List<DatedRun> inputs, long bornSlot, Cores.Priority priority) {
         return new Relayout(bornSlot, null, List.of(mergeRecords(storage, shelf, inputs, bornSlot, priority)));
@@ -217,7 +222,10 @@ public final class Relayout {
 
     private static Entry mergeRecords(
             Storage storage, RecordKind shelf, List<DatedRun> inputs, long bornSlot, Cores.Priority priority) {
-        RunRef merged = shelf.merge(inputs, storage, storage, bornSlot, priority);
+        return replacing(shelf, inputs, shelf.merge(inputs, storage, storage, bornSlot, priority));
+    }
+
+    private static Entry replacing(RecordKind shelf, List<DatedRun> inputs, RunRef merged) {
         return new Entry.RecordsRewritten(shelf, DatedRun.ids(inputs), List.of(DatedRun.of(merged, inputs)));
     }
 

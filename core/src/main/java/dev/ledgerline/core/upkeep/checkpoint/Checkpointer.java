@@ -1,5 +1,6 @@
 package dev.ledgerline.core.upkeep.checkpoint;
 
+import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
@@ -128,12 +129,12 @@ public final class Checkpointer {
 
     /** Does the oldest piece of work that is due. Returns whether there was one. */
     public boolean runDue() {
-        boolean madeUp = skipped.writeOldest();
         if (!isDue(table.head().peek())) {
-            return madeUp;
+            return skipped.writeOldest();
         }
+        skipped.beginOldest();
         LockWaits.await(working, ACTIVITY);
-        return stepAndUnlock(this::isDue) || madeUp;
+        return stepAndUnlock(this::isDue);
     }
 
     /** Slows a committer of {@code inlineBytes} down, by having it do or await the checkpoints that have fallen behind. */
@@ -275,13 +276,19 @@ public final class Checkpointer {
                     table,
                     List.of(Relayout.foldingTail(storage, head, head.slot())),
                     draft -> !draft.isCheckpointDue());
-        } else if (!pipeline.writeDue()) {
-            // A predecessor may have folded the due version's tail and crashed. Commits need only a later root.
+        } else if (hasFoldedDueVersion(head) || !pipeline.writeDue()) {
+            // Commits need only a later root.
             TableState newest = table.head().peek();
             if (pipeline.write(newest)) {
                 skipped.passedOverBy(newest);
             }
         }
+    }
+
+    /** As a predecessor leaves it on a busy table, for many versions. Their folds would be made again, and not fit. */
+    private static boolean hasFoldedDueVersion(TableState head) {
+        List<Receipt> unfolded = head.layout().receipts();
+        return unfolded.isEmpty() || unfolded.get(0).version() > head.nextCheckpoint();
     }
 
     /** Makes this process's way around damage everyone's, and writes a root that does not need the damaged object. */

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.upkeep.checkpoint;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.replay.RootName;
@@ -37,6 +38,7 @@ final class SkippedRoots {
     private final TableLog table;
     private final Platform platform;
     private final Deque<Gap> waiting = new ConcurrentLinkedDeque<>();
+    private final AtomicBoolean isWriting = new AtomicBoolean();
     private volatile Entry.@Nullable Fence lookedInTerm;
     private volatile long notBeforeNanos;
 
@@ -56,9 +58,27 @@ final class SkippedRoots {
         }
     }
 
+    /** Like {@link #writeOldest}, on another thread. On a busy table a regular checkpoint is always due. */
+    void beginOldest() {
+        boolean mayBeOwed = !waiting.isEmpty() || !Objects.equals(table.head().peek().sequencer(), lookedInTerm);
+        if (mayBeOwed && !isWriting.get()) {
+            var unused = table.storage().resources().cores().submitBlocking(this::writeOldest);
+        }
+    }
+
     /** Returns whether there was one. One that fails is tried again later, and holds up no regular checkpoint. */
     boolean writeOldest() {
-        TableState head = table.head().peek();
+        if (!isWriting.compareAndSet(false, true)) {
+            return !waiting.isEmpty();
+        }
+        try {
+            return writeOldest(table.head().peek());
+        } finally {
+            isWriting.set(false);
+        }
+    }
+
+    private boolean writeOldest(TableState head) {
         if (!head.exists() || platform.nanoTime() - notBeforeNanos < 0) {
             return false;
         }

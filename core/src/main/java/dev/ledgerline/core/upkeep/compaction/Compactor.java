@@ -1,5 +1,6 @@
 package dev.ledgerline.core.upkeep.compaction;
 
+import dev.ledgerline.core.index.Indexes;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Receipts;
 import dev.ledgerline.core.log.RecordKind;
@@ -47,6 +48,9 @@ public final class Compactor {
     /** A merge leaves hundreds of runs at once, and every plan pays for each until it is compacted. */
     private static final int JOBS_OFFERED_AT_ONCE = 8;
 
+    /** Every coordinator indexes a smaller run for itself, so little would be saved by merging it elsewhere. */
+    private static final long FEWEST_ROWS_OF_ERRAND = Indexes.FEWEST_STORED_ROWS;
+
     /** A full checkpoint merges one window on all cores, while each of the others is indexed on one. */
     private static final int WINDOWS_AT_ONCE = 3;
 
@@ -83,6 +87,8 @@ public final class Compactor {
     private final Map<Size, Previews> previews;
     /** Inputs of the merges under way, and runs that cannot be read. */
     private final Set<RunId> unavailable = ConcurrentHashMap.newKeySet();
+
+    private volatile Errand.Runners deputies = Errand.Runners.NONE;
 
     /** On a busy table each of these is always due, and each job waits for the store twice. */
     private enum Kind {
@@ -124,6 +130,27 @@ public final class Compactor {
                 storage.platform().newLock());
     }
 
+    public void delegateTo(Errand.Runners runners) {
+        deputies = runners;
+    }
+
+    /** On a coordinator that follows. Returns the output, once that is stored with its indexes. */
+    public RunRef perform(Errand errand) {
+        Cores.Priority priority = priorityOf(errand.weight());
+        RecordKind shelf = errand.shelf();
+        if (shelf != null) {
+            return IoClass.UPKEEP.call(
+                    () -> shelf.merge(errand.records(), storage, storage, errand.bornSlot(), priority));
+        }
+        RunRef output = IoClass.UPKEEP
+                .call(() -> merge(errand.files(), errand.bornSlot(), priority))
+                .outputs()
+                .get(0)
+                .ref();
+        indexing.prepare(output, errand.files());
+        return output;
+    }
+
     public Previews previews(Size lane) {
         return Objects.requireNonNull(previews.get(lane));
     }
@@ -139,12 +166,10 @@ public final class Compactor {
                 return SideBySide.run(storage, this::nextSmallJob);
             }
             List<Job> jobs = dueJobs(lane).toList();
-            List<Job> offered = lane == Size.LARGE && board.hasWorkers()
-                    ? jobs.stream()
-                            .filter(Job::mergesFiles)
-                            .limit(JOBS_OFFERED_AT_ONCE)
-                            .toList()
-                    : List.of();
+            List<Job> offered = jobs.stream()
+                    .filter(Job::mergesFiles)
+                    .limit(lane == Size.LARGE ? jobsForOthers() : 0)
+                    .toList();
             List<Job> chosen = Stream.concat(jobs.stream().limit(1), offered.stream())
                     .distinct()
                     .toList();
@@ -153,6 +178,11 @@ public final class Compactor {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Most coordinators are left to their plans. */
+    private int jobsForOthers() {
+        return board.hasWorkers() ? JOBS_OFFERED_AT_ONCE : Math.min(JOBS_OFFERED_AT_ONCE, deputies.count() / 3);
     }
 
     private Map.@Nullable Entry<Place, Runnable> nextSmallJob(Set<Place> taken, boolean isLate) {
@@ -245,7 +275,7 @@ public final class Compactor {
                                     isAwaited
                                             ? Relayout.ofFiles(
                                                     state.slot(), merge(window, state.slot(), Cores.Priority.BULK))
-                                            : mergeFiles(window, Cores.Priority.BULK))));
+                                            : mergeFiles(window, slot(), Cores.Priority.BULK))));
         }
 
         private void records(TableState state, Predicate<RunRef> isNew) {
@@ -318,7 +348,7 @@ public final class Compactor {
                     kind,
                     inputs.stream().map(LiveRun::id).toList(),
                     rows,
-                    () -> List.of(mergeFiles(inputs, priorityOf(rows)))));
+                    () -> List.of(compactFiles(inputs))));
         }
         for (RecordKind shelf : RecordKind.values()) {
             for (List<DatedRun> inputs :
@@ -328,7 +358,7 @@ public final class Compactor {
                         shelf == RecordKind.KEYS ? Kind.KEYS : Kind.REMOVALS,
                         DatedRun.ids(inputs),
                         rows,
-                        () -> List.of(mergeRecords(shelf, inputs, priorityOf(rows)))));
+                        () -> List.of(compactRecords(shelf, inputs))));
             }
         }
         return jobs.stream().sorted(Comparator.comparingInt(Job::urgency).reversed());
@@ -360,13 +390,42 @@ public final class Compactor {
         return rows > LARGE_ROWS ? Cores.Priority.BACKGROUND : Cores.Priority.BULK;
     }
 
-    private Relayout mergeFiles(List<LiveRun> inputs, Cores.Priority priority) {
-        long bornSlot = slot();
-        Rewrite merged = IoClass.UPKEEP.call(() -> merge(inputs, bornSlot, priority));
+    private Relayout compactFiles(List<LiveRun> inputs) {
+        Errand errand = Errand.ofFiles(inputs, slot());
+        boolean isForWorkers = errand.weight() > LARGE_ROWS && board.hasWorkers();
+        RunRef output = isForWorkers ? null : delegate(errand);
+        return output != null
+                        && output.rows()
+                                == inputs.stream().mapToLong(LiveRun::liveRows).sum()
+                ? withIndexes(Rewrite.merged(storage, inputs, output), errand.bornSlot())
+                : mergeFiles(inputs, errand.bornSlot(), priorityOf(errand.weight()));
+    }
 
+    private Relayout compactRecords(RecordKind shelf, List<DatedRun> inputs) {
+        Errand errand = Errand.ofRecords(shelf, inputs, slot());
+        RunRef output = delegate(errand);
+        return output != null
+                ? Relayout.ofRecords(errand.bornSlot(), shelf, inputs, output)
+                : mergeRecords(shelf, inputs, priorityOf(errand.weight()));
+    }
+
+    /** Null unless another coordinator has done it. Drafts search the output as soon as it is adopted, so it is fetched first. */
+    private @Nullable RunRef delegate(Errand errand) {
+        RunRef output = errand.weight() < FEWEST_ROWS_OF_ERRAND ? null : deputies.run(errand);
+        if (output != null && storage.runs().isCached()) {
+            IoClass.FILL_AHEAD.run(() -> storage.runs().fetchEntries(output));
+        }
+        return output;
+    }
+
+    private Relayout mergeFiles(List<LiveRun> inputs, long bornSlot, Cores.Priority priority) {
+        return withIndexes(IoClass.UPKEEP.call(() -> merge(inputs, bornSlot, priority)), bornSlot);
+    }
+
+    private Relayout withIndexes(Rewrite merged, long bornSlot) {
         for (LiveRun output : merged.outputs()) {
             RunRef run = output.ref();
-            indexing.prepare(run, inputs);
+            indexing.prepare(run, merged.inputs());
             previews(Size.of(run.weight())).show(run, () -> indexing.fetch(run));
         }
         return Relayout.ofFiles(bornSlot, merged);
