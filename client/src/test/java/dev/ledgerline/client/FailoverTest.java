@@ -1,5 +1,7 @@
 package dev.ledgerline.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ledgerline.client.FakeCoordinator.never;
 import static dev.ledgerline.client.FakeCoordinator.problem;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,26 +48,40 @@ class FailoverTest extends Fakes {
                 .containsOnly(1L);
     }
 
-    @Test
-    void aQuietWriterLeavesAFrozenCoordinatorWithinAQuarterOfASecond() throws Exception {
+    /** The clock stands still between the steps, so each bound is exact. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6, 20})
+    void aQuietWriterLeavesAFrozenCoordinatorWithinAQuarterOfASecondAndForGood(int quietSeconds) throws Exception {
         FakeCoordinator[] both = {answering(version(0)), answering(version(1))};
         SteppedTransport time = new SteppedTransport(both[0].url() + "," + both[1].url());
         try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
             TableClient table = client.table("t").withId("first");
             int home = (int) table.commit(ONE_FILE);
             both[home].frozen = true;
+            time.pass(Duration.ofSeconds(quietSeconds));
 
             CompletableFuture<Long> next = CompletableFuture.supplyAsync(() -> table.commit(ONE_FILE));
             while (both[home].received.size() < 2) {
                 Thread.sleep(1);
             }
             time.pass(Duration.ofMillis(125));
-            assertThat(both[home].pinged.await(10, TimeUnit.SECONDS)).isTrue();
+            both[home].pings.acquire();
             time.pass(Duration.ofMillis(125));
 
             assertThat(next.get(10, TimeUnit.SECONDS)).isEqualTo(1 - home);
-            assertThat(table.commit(ONE_FILE)).isEqualTo(1 - home);
-            assertThat(both[home].received).hasSize(2);
+            FakeCoordinator.Received held = both[home].received.get(1);
+            assertThat(both[1 - home].received).singleElement().satisfies(copy -> {
+                assertThat(copy.key()).isNotNull().isEqualTo(held.key());
+                assertThat(copy.body()).isEqualTo(held.body());
+            });
+            for (int commit = 0; commit < 20; commit++) {
+                time.pass(Duration.ofSeconds(6));
+                assertThat(table.commit(ONE_FILE)).isEqualTo(1 - home);
+                Thread.sleep(20);
+            }
+            assertThat(both[home].received)
+                    .filteredOn(request -> request.method().equals("POST"))
+                    .hasSize(2);
         }
     }
 
@@ -137,21 +153,23 @@ class FailoverTest extends Fakes {
                             .planBytes(PlanRequest.where(null), PlanFormat.JSON_LINES)) {
                 int home = both[0].received.isEmpty() ? 1 : 0;
                 both[home].frozen = true;
+                leaveAProbeUnanswered(both[home], time);
                 while (!time.isDown(home)) {
-                    time.pass(Duration.ofMillis(100));
-                    Thread.sleep(10);
-                }
-                FutureTask<byte[]> rest = new FutureTask<>(plan::readAllBytes);
-                new Thread(rest).start();
-                while (!rest.isDone()) {
-                    time.pass(Duration.ofMillis(sent.equals(whole) ? 0 : 100));
-                    Thread.sleep(10);
+                    Thread.sleep(1);
                 }
 
                 if (sent.equals(whole)) {
-                    assertThat(rest.get()).hasSize(lines.length());
+                    leaveAProbeUnanswered(both[home], time);
+                    both[home].pings.acquire();
+                    assertThat(plan.readAllBytes()).hasSize(lines.length());
                 } else {
-                    assertThatThrownBy(rest::get).hasCauseInstanceOf(IOException.class);
+                    FutureTask<byte[]> rest = new FutureTask<>(plan::readAllBytes);
+                    new Thread(rest).start();
+                    while (!time.hasWaitingCaller(home)) {
+                        Thread.sleep(1);
+                    }
+                    leaveAProbeUnanswered(both[home], time);
+                    assertThatThrownBy(() -> rest.get(10, TimeUnit.SECONDS)).hasCauseInstanceOf(IOException.class);
                 }
             }
         }
@@ -295,5 +313,13 @@ class FailoverTest extends Fakes {
 
         assertThat(failureOf(() -> table.commit(ONE_FILE)).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(Thread.interrupted()).isTrue();
+    }
+
+    /** Takes 1.5 s of the client's time. */
+    private static void leaveAProbeUnanswered(FakeCoordinator frozen, SteppedTransport time)
+            throws InterruptedException {
+        time.pass(Duration.ofMillis(400));
+        frozen.pings.acquire();
+        time.pass(Duration.ofMillis(1100));
     }
 }

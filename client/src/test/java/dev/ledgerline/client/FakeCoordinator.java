@@ -1,5 +1,6 @@
 package dev.ledgerline.client;
 
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.ErrorCode;
@@ -52,6 +53,7 @@ final class FakeCoordinator implements AutoCloseable {
 
     final CountDownLatch brokenUploads = new CountDownLatch(1);
     final CountDownLatch pinged = new CountDownLatch(1);
+    final Semaphore pings = new Semaphore(0);
     volatile String keyRetention = "PT24H";
     volatile Map<String, String> healthHeaders = Map.of();
     volatile boolean frozen;
@@ -146,6 +148,7 @@ final class FakeCoordinator implements AutoCloseable {
         if (start.get(1).equals("/health")) {
             healthHeaders = headers;
             pinged.countDown();
+            pings.release();
             return frozen ? never() : health;
         }
         if (headers.containsKey("cache-control")) {

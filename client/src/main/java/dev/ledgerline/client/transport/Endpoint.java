@@ -194,6 +194,12 @@ final class Endpoint {
         return clock.getAsLong() - lastHeardNanos < LATELY_NANOS ? sequencing : Sequencing.NONE;
     }
 
+    /** A sequencer with a backlog may make few commits just because it is not spared. */
+    boolean deservesSparingAmong(int coordinators) {
+        Sequencing load = sequencing();
+        return load.deservesSparingAmong(coordinators) || (saidBacklog && load.standsOutAmong(coordinators));
+    }
+
     long nowNanos() {
         return clock.getAsLong();
     }

@@ -190,7 +190,7 @@ final class Endpoints {
                 + (endpoint.isLost() ? LOST : 0)
                 + (tried.contains(endpoint) ? TRIED : 0)
                 + (endpoint.asksToBeAvoided() ? UNREADY : 0)
-                + (endpoint.sequencing().deservesSparingAmong(alive) ? SPARED : 0)
+                + (endpoint.deservesSparingAmong(alive) ? SPARED : 0)
                 + (endpoint.standing() == Standing.SLOW ? SLOW : 0);
     }
 

@@ -153,12 +153,32 @@ class EndpointsTest {
         nanos.addAndGet(Duration.ofMinutes(5).toNanos());
         assertThat(endpoints.nextHome()).isNull();
 
-        endpoints.next(Set.of());
-        nanos.addAndGet(Duration.ofSeconds(30).toNanos());
-        assertThat(endpoints.nextHome()).isNotNull();
+        Endpoint home = endpoints.next(Set.of());
+        Endpoint next = endpoints.nextHome();
+        assertThat(next).isIn(endpoints.all());
+        nanos.addAndGet(Duration.ofSeconds(60).toNanos() - 1);
+        assertThat(endpoints.nextHome()).isSameAs(next);
 
-        nanos.addAndGet(Duration.ofSeconds(30).toNanos());
+        nanos.incrementAndGet();
         assertThat(endpoints.nextHome()).isNull();
+        assertThat(endpoints.next(Set.of())).isSameAs(home);
+    }
+
+    @Test
+    void aHomeIsLeftOnlyForTheOneThatWasProbedAndOnlyOnceThatHasAnswered() {
+        Endpoints writer = client(EIGHT);
+        Endpoint home = writer.next(Set.of());
+        nanos.addAndGet(Duration.ofSeconds(59).toNanos());
+        assertThat(writer.nextHome()).isNull();
+
+        assertThat(ask(writer, 100, Duration.ofSeconds(6))).containsOnlyKeys(home);
+        Endpoint next = writer.nextHome();
+        writer.all().stream().filter(other -> !other.equals(next)).forEach(other -> other.heard(Sequencing.NONE));
+        assertThat(ask(writer, 1, Duration.ofSeconds(6))).containsOnlyKeys(home);
+
+        next.heard(Sequencing.NONE);
+        assertThat(ask(writer, 9, Duration.ofSeconds(6))).containsOnlyKeys(next);
+        assertThat(writer.nextHome()).isNull();
     }
 
     @Test

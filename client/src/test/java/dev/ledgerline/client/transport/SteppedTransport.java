@@ -27,6 +27,11 @@ public final class SteppedTransport {
         return endpoints.all().get(coordinator).standing() == Standing.DOWN;
     }
 
+    public boolean hasWaitingCaller(int coordinator) {
+        return endpoints.all().get(coordinator).inFlight().stream()
+                .anyMatch(attempt -> attempt.race() != null && attempt.isWaiting());
+    }
+
     public int coordinators() {
         return endpoints.all().size();
     }

@@ -129,6 +129,16 @@ class SlowSequencerTest {
         assertThat(sequencer()).isEqualTo("slow");
     }
 
+    /** {@code HttpPeersTest} shows that a call ends at the first ping of which this is said. */
+    @ParameterizedTest
+    @EnumSource(names = {"STUCK", "STORELESS", "SILENT"})
+    void aCallFromAFollowerWhoseStoreIsQuickIsGivenUpAtTheFirstReport(Health report) {
+        follower.append(1);
+        assertThat(follower.givesUpLastCall.test(Health.SOUND)).isFalse();
+
+        assertThat(follower.givesUpLastCall.test(report)).isTrue();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"STUCK", "STORELESS"})
     void aCallGoesOnWaitingOnASlowStoreUntilItsTermEnds(Health report) {

@@ -24,7 +24,12 @@ final class WriteWindow {
 
     private static final int SLOTS_WAITED_FOR = 2;
 
-    /** The quickest slot stands for the store for this long. The others may have waited for a core, which more writes would not help. */
+    /** Slots may be slow because they wait for a core, which more writes would not help. So impatient clients get no more time than this for them. */
+    private static final Duration LONGEST_IN_OVERLOAD = Duration.ofSeconds(1);
+
+    private static final int SLOTS_AVERAGED = 32;
+
+    /** The quickest slot shows for this long what the store takes at least. */
     private static final Duration QUICKEST_LASTS = Duration.ofSeconds(2);
 
     /** An overload comes back as soon as its clients do. */
@@ -32,6 +37,7 @@ final class WriteWindow {
 
     private final Set<Write> begun = new LinkedHashSet<>();
     private long slotNanos;
+    private long meanSlotNanos;
     private long quickestNanos = Long.MAX_VALUE;
     private long quickestSinceNanos;
     private long strictUntilNanos;
@@ -70,6 +76,7 @@ final class WriteWindow {
     }
 
     private void noteSlot(long nanos, long nowNanos) {
+        meanSlotNanos += (nanos - meanSlotNanos) / SLOTS_AVERAGED;
         quickestNanos = Math.min(quickestNanos, nanos);
         if (slotNanos == 0 || nowNanos - quickestSinceNanos >= QUICKEST_LASTS.toNanos()) {
             slotNanos = quickestNanos;
@@ -94,7 +101,7 @@ final class WriteWindow {
 
     /** Whether writes are late although many finish. */
     boolean isDraining(boolean areOthersWaiting, long nowNanos) {
-        return finishedLately(nowNanos) >= LEAST && (areOthersWaiting || oldestNanos(nowNanos) > dueNanos());
+        return finishedLately(nowNanos) >= LEAST && (areOthersWaiting || oldestNanos(nowNanos) > dueNanos(nowNanos));
     }
 
     private boolean isStrict(long nowNanos) {
@@ -102,7 +109,7 @@ final class WriteWindow {
     }
 
     private boolean isLate(long nowNanos) {
-        return oldestNanos(nowNanos) > dueNanos() / 2;
+        return oldestNanos(nowNanos) > dueNanos(nowNanos) / 2;
     }
 
     private long oldestNanos(long nowNanos) {
@@ -114,10 +121,12 @@ final class WriteWindow {
     }
 
     private double finishedLately(long nowNanos) {
-        return finished * Math.exp((countedNanos - nowNanos) / dueNanos());
+        return finished * Math.exp((countedNanos - nowNanos) / dueNanos(nowNanos));
     }
 
-    private double dueNanos() {
-        return (double) (QUEUEING.toNanos() + SLOTS_WAITED_FOR * slotNanos);
+    private double dueNanos(long nowNanos) {
+        long least = QUEUEING.toNanos() + SLOTS_WAITED_FOR * slotNanos;
+        long usual = QUEUEING.toNanos() + SLOTS_WAITED_FOR * meanSlotNanos;
+        return (double) Math.max(least, isStrict(nowNanos) ? Math.min(usual, LONGEST_IN_OVERLOAD.toNanos()) : usual);
     }
 }

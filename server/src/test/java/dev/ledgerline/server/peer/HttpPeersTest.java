@@ -1,5 +1,7 @@
 package dev.ledgerline.server.peer;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,6 +133,30 @@ class HttpPeersTest {
         assertThatThrownBy(() -> peers.call(address, "sick", MESSAGE, Health.STUCK::equals)
                         .finish())
                 .hasMessageContaining("its store fails for this table");
+    }
+
+    /** {@code SlowSequencerTest} shows that a follower whose store is quick agrees at the first report. */
+    @ParameterizedTest
+    @EnumSource(names = {"STUCK", "STORELESS"})
+    void aCallEndsAtTheFirstReportThatItsCallerAgreesTo(Health report) {
+        String address = serve(
+                ping -> {
+                    if (report == Health.STORELESS) {
+                        refuse(ping);
+                    }
+                    ping.sendJson(200, Pulse.of(List.of("t"), Set.of()));
+                },
+                neverAnswered -> {});
+        List<Health> told = new CopyOnWriteArrayList<>();
+        // A cold peer may leave a ping waiting.
+        Served.await("it answers", () -> peers.health(address, "t") == report);
+
+        Pending<byte[]> call = peers.call(address, "t", MESSAGE, told::add);
+
+        assertThat(call.smooth()).succeedsWithin(Duration.ofSeconds(25)).isEqualTo(false);
+        assertThat(told).containsExactly(report);
+        assertThatThrownBy(call::finish).hasMessageContaining("its store fails for this table");
+        assertThat(told).containsExactly(report, report);
     }
 
     @ParameterizedTest
