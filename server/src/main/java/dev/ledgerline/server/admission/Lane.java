@@ -224,7 +224,7 @@ public final class Lane {
         int wanted;
         admitAfter(() -> overload.review(now), false);
         synchronized (this) {
-            if (overload.isOverloaded()) {
+            if (isShedding()) {
                 windows.values().forEach(window -> window.noteOverload(now));
             }
             windows.values().removeIf(window -> window.isIdle(now));

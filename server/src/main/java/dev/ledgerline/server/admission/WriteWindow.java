@@ -24,8 +24,8 @@ final class WriteWindow {
 
     private static final int SLOTS_WAITED_FOR = 2;
 
-    /** Slots may be slow because they wait for a core, which more writes would not help. So impatient clients get no more time than this for them. */
-    private static final Duration LONGEST_IN_OVERLOAD = Duration.ofSeconds(1);
+    /** Slots may be slow because they wait for a core, which more writes would not help. So they count only up to this, and not in an overload. */
+    private static final Duration LONGEST_BY_MEAN = Duration.ofSeconds(1);
 
     private static final int SLOTS_AVERAGED = 32;
 
@@ -127,6 +127,6 @@ final class WriteWindow {
     private double dueNanos(long nowNanos) {
         long least = QUEUEING.toNanos() + SLOTS_WAITED_FOR * slotNanos;
         long usual = QUEUEING.toNanos() + SLOTS_WAITED_FOR * meanSlotNanos;
-        return (double) Math.max(least, isStrict(nowNanos) ? Math.min(usual, LONGEST_IN_OVERLOAD.toNanos()) : usual);
+        return (double) (isStrict(nowNanos) ? least : Math.max(least, Math.min(usual, LONGEST_BY_MEAN.toNanos())));
     }
 }

@@ -16,7 +16,9 @@ import java.util.function.Supplier;
  */
 public final class QueuesInFailover {
     private static final Duration WAIT_WITHOUT_STORE = Duration.ofMillis(500);
-    private static final Duration TIME_FOR_BACKLOG = Duration.ofSeconds(1);
+
+    /** The backlog has copies whose clients have been served elsewhere, which are no sign of an overload. */
+    private static final Duration TIME_FOR_BACKLOG = Duration.ofSeconds(3);
 
     private final List<Lane> lanes;
     private final HttpPeers peers;
