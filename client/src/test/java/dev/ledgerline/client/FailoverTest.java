@@ -1,7 +1,5 @@
 package dev.ledgerline.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ledgerline.client.FakeCoordinator.never;
 import static dev.ledgerline.client.FakeCoordinator.problem;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +24,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends Fakes {
     @Test

@@ -1,7 +1,5 @@
 package dev.ledgerline.core.cluster;
 
-import dev.ledgerline.core.upkeep.compaction.Errand;
-import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
@@ -20,6 +18,8 @@ import dev.ledgerline.core.sequence.Positions;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sequence.TablePin;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.upkeep.compaction.Compactor;
+import dev.ledgerline.core.upkeep.compaction.Errand;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

@@ -52,7 +52,8 @@ class DeputiesTest {
         compact();
 
         assertThat(state().files().runs()).hasSize(1);
-        assertThat(ofDeputy).anyMatch(Kind.CREATE.of(state().files().runs().get(0).id().toString()));
+        assertThat(ofDeputy)
+                .anyMatch(Kind.CREATE.of(state().files().runs().get(0).id().toString()));
         cluster.assertDurable();
     }
 
@@ -66,7 +67,8 @@ class DeputiesTest {
         compact();
 
         assertThat(state().layout().removals()).hasSize(1);
-        assertThat(ofDeputy).anyMatch(Kind.CREATE.of(state().layout().removals().get(0).id().toString()));
+        assertThat(ofDeputy)
+                .anyMatch(Kind.CREATE.of(state().layout().removals().get(0).id().toString()));
         cluster.assertDurable();
     }
 
@@ -111,7 +113,8 @@ class DeputiesTest {
         compact();
 
         assertThat(state().files().runs()).hasSize(1);
-        assertThat(ofSequencer).anyMatch(Kind.CREATE.of(state().files().runs().get(0).id().toString()));
+        assertThat(ofSequencer)
+                .anyMatch(Kind.CREATE.of(state().files().runs().get(0).id().toString()));
         cluster.assertDurable();
     }
 

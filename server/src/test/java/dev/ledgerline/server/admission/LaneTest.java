@@ -266,6 +266,21 @@ class LaneTest {
     }
 
     @Test
+    void aStoreThatIsSlowOverMostSlotsMakesNoWriteLate() {
+        Lane lane = shedding(1000);
+        write(lane, "a", 201);
+        writes.remove().accept(Duration.ofMillis(50));
+        for (int i = 0; i < 199; i++) {
+            writes.remove().accept(Duration.ofMillis(500));
+        }
+        pass(lane, Duration.ofMillis(450));
+
+        write(lane, "a", 500);
+
+        assertThat(lane.waiting()).isZero();
+    }
+
+    @Test
     void aSequencerThatIsSlowOverEachWriteStillGetsManyFromPatientClients() {
         Lane lane = shedding(1000);
         write(lane, "a", 1);

@@ -1,9 +1,9 @@
 package dev.ledgerline.core.upkeep.checkpoint;
 
-import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.replay.Relayout;
 import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.replay.Roots;

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.upkeep.checkpoint;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.replay.RootName;
@@ -14,6 +13,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +60,8 @@ final class SkippedRoots {
 
     /** Like {@link #writeOldest}, on another thread. On a busy table a regular checkpoint is always due. */
     void beginOldest() {
-        boolean mayBeOwed = !waiting.isEmpty() || !Objects.equals(table.head().peek().sequencer(), lookedInTerm);
+        boolean mayBeOwed =
+                !waiting.isEmpty() || !Objects.equals(table.head().peek().sequencer(), lookedInTerm);
         if (mayBeOwed && !isWriting.get()) {
             var unused = table.storage().resources().cores().submitBlocking(this::writeOldest);
         }

@@ -345,10 +345,7 @@ public final class Compactor {
             long rows = inputs.stream().mapToLong(LiveRun::liveWeight).sum();
             Kind kind = rows / inputs.size() < NEWEST_RUN_ROWS ? Kind.NEWEST_FILES : Kind.FILES;
             jobs.add(new Job(
-                    kind,
-                    inputs.stream().map(LiveRun::id).toList(),
-                    rows,
-                    () -> List.of(compactFiles(inputs))));
+                    kind, inputs.stream().map(LiveRun::id).toList(), rows, () -> List.of(compactFiles(inputs))));
         }
         for (RecordKind shelf : RecordKind.values()) {
             for (List<DatedRun> inputs :
