@@ -20,6 +20,9 @@ public record MemberList(String self, List<Member> members) {
     /** In the replies of a coordinator at which writes are late, but keep finishing. A copy would join the same queue. */
     public static final String BACKLOG_HEADER = "Ledgerline-Backlog";
 
+    /** In a repeat: for how many milliseconds its caller has been trying. Callers that persist are better queued than refused. */
+    public static final String WAITED_HEADER = "Ledgerline-Waited-Ms";
+
     /** In a request, the id of the only process that may serve it. In the reply to {@code /health}, that of its sender. */
     public static final String ID_HEADER = "Ledgerline-Member";
 

@@ -94,6 +94,34 @@ class OverloadTest extends Fakes {
         assertThat(fake.received).hasSizeLessThanOrEqualTo(3);
     }
 
+    @Test
+    void aRepeatSaysForHowLongItsCallerHasTried() throws Exception {
+        String refusal = FakeCoordinator.problem(ErrorCode.BUSY).replaceFirst("\r\n", "\r\nRetry-After: 1\r\n");
+        FakeCoordinator fake = answering(refusal, version(1));
+
+        table(fake).commit(ONE_FILE);
+
+        assertThat(fake.received.get(0).headers()).doesNotContainKey("ledgerline-waited-ms");
+        assertThat(fake.received.get(1).headers().get("ledgerline-waited-ms"))
+                .asInt()
+                .isGreaterThanOrEqualTo(1000);
+    }
+
+    @Test
+    void anAvoidedCoordinatorThatHasABacklogIsTestedWithoutARead() throws Exception {
+        FakeCoordinator fake = answering(saying("Ledgerline-Backlog", version(1)));
+        fake.health = saying("Ledgerline-Backlog", fake.health);
+        SteppedTransport time = new SteppedTransport(fake.url());
+        try (LedgerlineClient client = new LedgerlineClient(time.transport)) {
+            client.table("t").withId("first").commit(ONE_FILE);
+
+            time.markDown(0);
+
+            assertThat(fake.pinged.await(10, TimeUnit.SECONDS)).isTrue();
+            assertThat(fake.received).hasSize(1);
+        }
+    }
+
     private static String saying(String header, String reply) {
         return reply.replaceFirst("\r\n", "\r\n" + header + ": true\r\n");
     }

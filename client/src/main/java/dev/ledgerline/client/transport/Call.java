@@ -2,6 +2,7 @@ package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MemberList;
 import dev.ledgerline.api.PositionException;
 import java.io.IOException;
 import java.security.cert.CertificateException;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 
 /** The attempts at one request: where each goes, how long to wait in between, and when to give up. */
@@ -29,6 +31,7 @@ final class Call<T> {
     private final Transport.Reader<T> reader;
     private final Set<Endpoint> tried = new HashSet<>();
     private final Set<Endpoint> lackingPosition = new HashSet<>();
+    private final long startNanos = System.nanoTime();
     private Request request;
     private String lastFailure = "";
     private long firstFailureNanos;
@@ -64,7 +67,7 @@ final class Call<T> {
                 throw LedgerlineException.busy(
                         transport.isClosed() ? "The client is closed." : "The caller was interrupted.");
             }
-            Race race = transport.race(endpoints.next(tried), request);
+            Race race = transport.race(endpoints.next(tried), failures == 0 ? request : asRepeat());
             try {
                 return read(race, race.run());
             } catch (Refusal refusal) {
@@ -82,6 +85,11 @@ final class Call<T> {
             }
             awaitNextAttempt(race.hedging());
         }
+    }
+
+    private Request asRepeat() {
+        return request.with(
+                MemberList.WAITED_HEADER, Long.toString(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
     }
 
     private T read(Race race, Response reply) throws IOException {

@@ -181,6 +181,11 @@ final class Endpoint {
         return (saidOverloaded || (saidBacklog && request.isWrite())) && isBelieved();
     }
 
+    /** Whether its last reply, however old, told of more work than it can do. */
+    boolean wasBusy() {
+        return saidOverloaded || saidBacklog;
+    }
+
     private boolean isBelieved() {
         return clock.getAsLong() - lastHeardNanos < OVERLOAD_BELIEVED_NANOS;
     }

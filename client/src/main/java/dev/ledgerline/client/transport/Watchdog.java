@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *       a write cause one while its coordinator is working a backlog off.
  *   <li>An avoided coordinator is trusted again once it answers a real read promptly, so no caller is the test.
  *       There is at most one such read for each attempt of a caller's: thousands of mostly idle clients would otherwise
- *       keep a cluster overloaded with their tests alone.
+ *       keep a cluster overloaded with their tests alone. One that has said it is busy is only asked whether it still is.
  *   <li>While a caller waits at a silent coordinator and all others are down, those are asked for {@code /health}.
  * </ul>
  */
@@ -110,13 +110,18 @@ final class Watchdog implements AutoCloseable {
             Endpoint endpoint = all.get(next);
             if (endpoint.deservesAnotherChance() && !probes.containsKey(endpoint) && endpoints.takeUse()) {
                 lastTested = next;
-                probe(
-                        endpoint,
-                        Request.read("GET", fitnessPath),
-                        prompt -> endpoint.regardAs(prompt ? Standing.TRUSTED : Standing.SLOW));
+                testFitness(endpoint);
                 return;
             }
         }
+    }
+
+    private void testFitness(Endpoint endpoint) {
+        boolean isRead = !endpoint.wasBusy();
+        probe(
+                endpoint,
+                isRead ? Request.read("GET", fitnessPath) : HEALTH,
+                prompt -> endpoint.regardAs(prompt && isRead ? Standing.TRUSTED : Standing.SLOW));
     }
 
     private boolean strandsCallers(Endpoint endpoint) {

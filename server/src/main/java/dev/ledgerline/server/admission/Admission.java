@@ -124,6 +124,8 @@ public record Admission(
     /** To be called a few times a second. */
     public void enforceDeadlines() {
         lanes().forEach(Lane::enforceDeadlines);
+        // Nothing else slows a merge down, so it would keep the cores that a backlog needs.
+        tasks.holdBulkBack(commits.isBehind() || reads.isBehind());
     }
 
     private static int scaled(long heapBytes, double mebibytesEach, int least, int most) {

@@ -13,6 +13,11 @@ public interface Caller extends Evictable {
     /** Requests of one kind on one table are likely to be slow together. */
     String kind();
 
+    /** Whether it is one of a long job's many pieces, none of which anybody waits for by itself. */
+    default boolean isBulk() {
+        return false;
+    }
+
     /** Ends a request that never got its turn. */
     void refuse(LedgerlineException reason);
 }

@@ -33,6 +33,9 @@ public final class Lane {
     /** A kind is quick for this long after one of its requests has held a place for less than this. */
     private static final long QUICK_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** Fewer may be waiting for one slow reply of the store. */
+    private static final int BEHIND_FROM = 16;
+
     private final String name;
     private final int places;
     private final boolean limitsKinds;
@@ -51,6 +54,7 @@ public final class Lane {
     private final Map<Kind, Long> provedQuickNanos = new HashMap<>();
     private final Map<Kind, WriteWindow> windows = new HashMap<>();
     private long shedsFromNanos;
+    private boolean holdsBulkBack;
 
     /** How many may wait, and for how long. */
     record Limits(int maxWaiting, Duration maxWait) {}
@@ -126,7 +130,7 @@ public final class Lane {
         return overload.isOverloaded();
     }
 
-    /** Keeps the usual limits for so long, even in an overload. The newest still go first. */
+    /** Keeps the usual limits for so long, even in an overload, in which the newest still go first. Clients that leave meanwhile begin none. */
     public synchronized void suspendShedding(Duration period) {
         shedsFromNanos = nanoClock.getAsLong() + period.toNanos();
     }
@@ -154,7 +158,25 @@ public final class Lane {
 
     /** Notes that a request got its place only after its client had given up. */
     public synchronized void noteAbandoned() {
-        noteLost(1);
+        if (overload.isOverloaded() || nanoClock.getAsLong() - shedsFromNanos >= 0) {
+            noteLost(1);
+        }
+    }
+
+    /** Notes the arrival of a repeat, whose caller has been trying for so long. */
+    public synchronized void noteRepeat(Duration waited) {
+        overload.noteRepeat(waited);
+    }
+
+    /** Whether its requests queue, or many of its writes are late. */
+    synchronized boolean isBehind() {
+        long now = nanoClock.getAsLong();
+        return waiting.size() >= BEHIND_FROM || windows.values().stream().anyMatch(window -> window.isBehind(now));
+    }
+
+    /** While this holds, each kind of {@linkplain Caller#isBulk bulk work} gets one place for each table. */
+    void holdBulkBack(boolean holds) {
+        admitAfter(() -> holdsBulkBack = holds, false);
     }
 
     /** Whether work that can put off entering should. */
@@ -222,7 +244,7 @@ public final class Lane {
         List<Waiter> overdue;
         List<Waiter> overdueReturns;
         int wanted;
-        admitAfter(() -> overload.review(now), false);
+        admitAfter(() -> reviewOverload(now), false);
         synchronized (this) {
             if (isShedding()) {
                 windows.values().forEach(window -> window.noteOverload(now));
@@ -237,6 +259,12 @@ public final class Lane {
         refuseAfter(limit, overdue);
         refuseAfter(maxWait, overdueReturns);
         cutOffStalled(wanted);
+    }
+
+    private void reviewOverload(long nowNanos) {
+        if (overload.review(nowNanos)) {
+            windows.values().forEach(window -> window.notePatience(nowNanos));
+        }
     }
 
     /** Cuts off up to so many stalled clients, since others wait for what they hold. */
@@ -276,7 +304,9 @@ public final class Lane {
     }
 
     private boolean mayBegin(Caller caller) {
-        return hasRoomFor(caller) && (windows.isEmpty() || !isHeldBack(Kind.of(caller)));
+        return hasRoomFor(caller)
+                && (windows.isEmpty() || !isHeldBack(Kind.of(caller)))
+                && !(holdsBulkBack && caller.isBulk() && takenByKind.containsKey(Kind.of(caller)));
     }
 
     private boolean isHeldBack(Kind kind) {

@@ -16,10 +16,14 @@ final class OverloadDetector {
     /** Patient clients repeat what is refused, so a few losses must not keep up the state that causes them. */
     private static final int ADMITTED_PER_LOSS_TO_END = 2;
 
+    /** A caller that has tried for so long would have waited its turn. */
+    static final Duration PATIENT_AFTER = Duration.ofMillis(2500);
+
     private boolean overloaded;
     private long windowStartNanos;
     private long lost;
     private long admitted;
+    private long patient;
 
     OverloadDetector(long nowNanos) {
         windowStartNanos = nowNanos;
@@ -42,22 +46,36 @@ final class OverloadDetector {
         }
     }
 
+    /** Counts a repeat whose caller has been trying for so long. */
+    void noteRepeat(Duration waited) {
+        patient += waited.compareTo(PATIENT_AFTER) >= 0 ? 1 : 0;
+    }
+
+    /** Whether most of those who were lost have come back, and so the refusals have only made them wait longer. */
+    private boolean wasNeedless() {
+        return overloaded && patient >= LOSSES_TO_BEGIN && 2 * patient >= lost;
+    }
+
     void noteEmptyQueue() {
         overloaded = false;
         lost = 0;
     }
 
-    /** To be called a few times a second. */
-    void review(long nowNanos) {
-        if (nowNanos - windowStartNanos >= WINDOW.toNanos()) {
-            overloaded &= admitted <= ADMITTED_PER_LOSS_TO_END * lost;
-            beginWindow(nowNanos);
+    /** To be called a few times a second. Returns whether an overload has just ended because its clients are patient. */
+    boolean review(long nowNanos) {
+        if (nowNanos - windowStartNanos < WINDOW.toNanos()) {
+            return false;
         }
+        boolean wasNeedless = wasNeedless();
+        overloaded &= !wasNeedless && admitted <= ADMITTED_PER_LOSS_TO_END * lost;
+        beginWindow(nowNanos);
+        return wasNeedless;
     }
 
     private void beginWindow(long nowNanos) {
         windowStartNanos = nowNanos;
         lost = 0;
         admitted = 0;
+        patient = 0;
     }
 }

@@ -89,6 +89,10 @@ final class WriteWindow {
         strictUntilNanos = nowNanos + STRICT_AFTER_OVERLOAD.toNanos();
     }
 
+    void notePatience(long nowNanos) {
+        strictUntilNanos = nowNanos;
+    }
+
     /**
      * A burst is best begun whole, since it shares its slots. So the bound holds only once a write is late, or after an overload.
      *
@@ -101,7 +105,16 @@ final class WriteWindow {
 
     /** Whether writes are late although many finish. */
     boolean isDraining(boolean areOthersWaiting, long nowNanos) {
-        return finishedLately(nowNanos) >= LEAST && (areOthersWaiting || oldestNanos(nowNanos) > dueNanos(nowNanos));
+        return finishedLately(nowNanos) >= LEAST && (areOthersWaiting || isOverdue(nowNanos));
+    }
+
+    /** Whether many are under way, and late. */
+    boolean isBehind(long nowNanos) {
+        return begun.size() >= LEAST_FOR_PATIENT && isOverdue(nowNanos);
+    }
+
+    private boolean isOverdue(long nowNanos) {
+        return oldestNanos(nowNanos) > dueNanos(nowNanos);
     }
 
     private boolean isStrict(long nowNanos) {

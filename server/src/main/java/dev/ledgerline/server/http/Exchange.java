@@ -71,6 +71,7 @@ public final class Exchange implements Caller {
     private Parameters query = Parameters.NONE;
     private Runnable beforeSuccess = () -> {};
     private boolean failed;
+    private boolean isBulk;
 
     /** The thread that is still in the request's first step, and the step that it will go on with. */
     private volatile @Nullable Thread dispatching;
@@ -120,6 +121,11 @@ public final class Exchange implements Caller {
     /** Narrows its {@link #kind} below that of its route. Must come before it enters a lane. */
     public void setKind(String kind) {
         this.kind = kind;
+    }
+
+    /** Must come before it enters a lane. */
+    public void markAsBulk() {
+        isBulk = true;
     }
 
     /** Keeps a request that takes seconds by its nature out of the latencies of its small kin. */
@@ -415,6 +421,11 @@ public final class Exchange implements Caller {
     @Override
     public String kind() {
         return kind;
+    }
+
+    @Override
+    public boolean isBulk() {
+        return isBulk;
     }
 
     @Override

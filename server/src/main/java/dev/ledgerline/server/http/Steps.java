@@ -1,6 +1,7 @@
 package dev.ledgerline.server.http;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MemberList;
 import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.plan.IndexPending;
 import dev.ledgerline.core.runtime.Pending;
@@ -105,6 +106,10 @@ public final class Steps implements RequestContext {
 
     private void enqueue(Lane lane, Consumer<Lane.Place> admitted) {
         exchange.trace().idleIn(Phase.QUEUE);
+        String waited = firstQueuedNanos == null ? exchange.header(MemberList.WAITED_HEADER) : null;
+        if (waited != null && waited.matches("[0-9]{1,12}")) {
+            lane.noteRepeat(Duration.ofMillis(Long.parseLong(waited)));
+        }
         long sinceNanos = firstQueuedNanos == null ? System.nanoTime() : firstQueuedNanos;
         firstQueuedNanos = sinceNanos;
         lane.enter(exchange, place -> {

@@ -107,6 +107,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 tables,
                 exchange.query().flag("stats"),
                 exchange.query().optionalNames("statsColumns"));
+        exchange.markAsBulk();
         exchange.runIn(lanes.tasks(), () -> {
             Table table = tables.openToRead(exchange);
             reply.send(reader -> table.merges().reading(id(exchange), number, task -> {
@@ -121,6 +122,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     private void putResult(Exchange exchange) {
         int number = task(exchange);
         Long schemaVersion = exchange.query().optionalNumber("schemaVersion");
+        exchange.markAsBulk();
         receiver.receive(
                 exchange,
                 lanes.results(),

@@ -176,6 +176,57 @@ class LaneTest {
     }
 
     @Test
+    void clientsThatLeaveDuringAFailoverBeginNoOverload() {
+        Lane lane = shedding(100);
+        enter(lane, "a x 0", "a x 1");
+        lane.suspendShedding(Duration.ofSeconds(3));
+
+        abandon(lane, 50);
+        assertThat(lane.isOverloaded()).isFalse();
+
+        pass(lane, Duration.ofSeconds(3));
+        abandon(lane, OverloadDetector.LOSSES_TO_BEGIN);
+        assertThat(lane.isOverloaded()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1900, 20, true", "3000, 5, true", "3000, 20, false"})
+    void anOverloadEndsIfMostOfThoseWhoWereLostComeBackAfterLong(int waitedMillis, int repeats, boolean lasts) {
+        Lane lane = shedding(100);
+        enter(lane, "a x 0", "a x 1");
+        abandon(lane, 30);
+        for (int i = 0; i < repeats; i++) {
+            lane.noteRepeat(Duration.ofMillis(waitedMillis));
+        }
+        nowNanos += OverloadDetector.WINDOW.toNanos();
+        enter(lane, "a x 2");
+
+        lane.enforceDeadlines();
+
+        assertThat(lane.isOverloaded()).isEqualTo(lasts);
+        assertThat(refused).hasSize(lasts ? 1 : 0);
+    }
+
+    @Test
+    void aMergeGetsOnePlaceWhileCommitsQueueAndOtherTasksAreNotHeldBack() {
+        Admission lanes = Admission.forHeap(600 << 20);
+        Lane tasks = lanes.tasks();
+        for (int i = 0; i < 2 * lanes.commits().places(); i++) {
+            lanes.commits().enter(new Fake("a x " + i, Duration.ZERO), places::add);
+        }
+        lanes.enforceDeadlines();
+
+        enter(tasks, "a bulk 0", "a bulk 1", "a bulk 2", "a x split");
+        assertThat(admitted).containsExactly("a bulk 0", "a x split");
+
+        while (lanes.commits().waiting() > 0) {
+            places.remove().close();
+        }
+        lanes.enforceDeadlines();
+        assertThat(admitted).hasSize(4);
+    }
+
+    @Test
     void requestsThatAreTurnedAwayLeaveNoOverloadBehind() {
         Lane lane = shedding(100);
         enter(lane, "a x 0", "a x 1", "a x 2", "a x 3");
@@ -465,6 +516,11 @@ class LaneTest {
         @Override
         public String client() {
             return request.split(" ", 3)[1];
+        }
+
+        @Override
+        public boolean isBulk() {
+            return client().equals("bulk");
         }
 
         @Override
