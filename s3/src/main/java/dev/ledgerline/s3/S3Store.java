@@ -8,6 +8,7 @@ import dev.ledgerline.core.disk.SpilledUpload;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Deletion;
+import dev.ledgerline.core.store.FolderPages;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -173,21 +175,30 @@ final class S3Store implements Store {
 
     @Override
     public List<String> folders(String folder) {
+        return FolderPages.all(this, folder);
+    }
+
+    /** Objects beside the folders count towards a page of S3, so this may take several. */
+    @Override
+    public List<String> foldersAfter(String folder, String startAfter, int limit) {
         String prefix = Names.folderPrefix(folder);
         List<String> steps = new ArrayList<>();
         String token = null;
         do {
             String continuation = token;
-            ListObjectsV2Response page = bucket.listPage(
-                    prefix, Bucket.MOST_KEYS, request -> request.delimiter("/").continuationToken(continuation));
+            ListObjectsV2Response page = bucket.listPage(prefix, Bucket.MOST_KEYS, request -> request.delimiter("/")
+                    .continuationToken(continuation)
+                    .startAfter(continuation != null || startAfter.isEmpty() ? null : prefix + startAfter));
             for (CommonPrefix common : page.commonPrefixes()) {
                 steps.add(common.prefix()
                         .substring(prefix.length(), common.prefix().length() - 1));
             }
             token = page.nextContinuationToken();
-        } while (token != null);
-        steps.sort(Names.ORDER);
-        return steps;
+        } while (token != null && steps.size() < limit);
+        return steps.stream()
+                .sorted(Comparator.comparing(step -> step + "/", Names.ORDER))
+                .limit(limit)
+                .toList();
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -40,6 +41,7 @@ public final class Catalog {
 
     private final Store root;
     private final Cores cores;
+    private final NameRanges ranges;
 
     /**
      * Ends the migration.
@@ -55,6 +57,7 @@ public final class Catalog {
     private Catalog(Store root, Cores cores) {
         this.root = root;
         this.cores = cores;
+        this.ranges = new NameRanges(cores);
     }
 
     /** Where the table of this name lies, for a tool that works on the store itself. Null if there is none. */
@@ -89,10 +92,27 @@ public final class Catalog {
     public List<String> names() {
         // Migration writes its records before its mark.
         List<String> unmigrated = unmigrated();
-        return Stream.concat(unmigrated.stream(), root.folders(FOLDER).stream().filter(Catalog::isName))
+        List<String> names = Stream.concat(
+                        unmigrated.stream(),
+                        ranges.folders(root, FOLDER).stream().filter(Catalog::isName))
                 .distinct()
                 .sorted()
                 .toList();
+        ranges.learn(names);
+        return names;
+    }
+
+    /** What one listing of the catalog shows of each name. It reads no object. */
+    public Map<String, CatalogScan.Entry> scan() {
+        if (!ranges.areKnown()) {
+            ranges.learn(ranges.folders(root, FOLDER));
+        }
+        return new CatalogScan(root, ranges).run();
+    }
+
+    /** The folders at the top of the store, in order. */
+    public List<String> topFolders() {
+        return ranges.folders(root, "");
     }
 
     /** The folders that migration has yet to examine. */

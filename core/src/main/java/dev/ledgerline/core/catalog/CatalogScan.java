@@ -1,6 +1,5 @@
 package dev.ledgerline.core.catalog;
 
-import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
@@ -8,16 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Learns the state of every name from one listing of the catalog, in ranges side by side. It reads no object. Thread-safe. */
 public final class CatalogScan {
     private static final int PAGE_OBJECTS = 1000;
-    private static final int MOST_RANGES = 16;
     private static final int LEAST_NAMES_IN_RANGE = 200;
     private static final Pattern RECORD_OR_LABEL = Pattern.compile("(|is-[a-z]+-)(\\d{12})(-copy\\d*)?");
 
@@ -56,35 +52,22 @@ public final class CatalogScan {
     }
 
     private final Store root;
-    private final Cores cores;
+    private final NameRanges ranges;
 
-    /** Where the last scan would best have been cut. Any cuts give the same answer. */
-    private volatile @Nullable List<String> lastCuts;
-
-    public CatalogScan(Store root, Cores cores) {
+    CatalogScan(Store root, NameRanges ranges) {
         this.root = root;
-        this.cores = cores;
+        this.ranges = ranges;
     }
 
-    /** The first scan is cut by {@code likelyNames}, which are about the same as those of the catalog. */
-    public NavigableMap<String, Entry> run(Supplier<List<String>> likelyNames) {
-        List<String> known = lastCuts;
-        List<String> cuts = known == null ? cutsAmong(likelyNames.get()) : known;
+    /** A cut has no slash, so one range has all objects of a name. */
+    NavigableMap<String, Entry> run() {
         NavigableMap<String, Entry> entries = new ConcurrentSkipListMap<>();
-        cores.forEachBlocking(
-                cuts.size() + 1,
-                i -> scan(i == 0 ? "" : cuts.get(i - 1), i == cuts.size() ? null : cuts.get(i), entries));
-        lastCuts = cutsAmong(List.copyOf(entries.keySet()));
+        ranges.forEach(
+                LEAST_NAMES_IN_RANGE,
+                (from, to) -> scan(
+                        from.isEmpty() ? "" : Catalog.FOLDER + from, to == null ? null : Catalog.FOLDER + to, entries));
+        ranges.learn(List.copyOf(entries.keySet()));
         return entries;
-    }
-
-    /** Each lies just before all objects of a name, so one range has them all. */
-    private static List<String> cutsAmong(List<String> names) {
-        int ranges = Math.min(MOST_RANGES, names.size() / LEAST_NAMES_IN_RANGE);
-        return IntStream.range(1, ranges)
-                .mapToObj(i -> Catalog.FOLDER + names.get(i * (names.size() / ranges)) + "/")
-                .sorted(Names.ORDER)
-                .toList();
     }
 
     private void scan(String from, @Nullable String to, Map<String, Entry> entries) {

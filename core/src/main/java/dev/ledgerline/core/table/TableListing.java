@@ -32,7 +32,6 @@ final class TableListing {
     private final Resources resources;
     private final Catalog catalog;
     private final TableFinder finder;
-    private final CatalogScan scan;
     private final BooleanSupplier addsLabels;
     private final AtomicBoolean isLabelling = new AtomicBoolean();
 
@@ -42,7 +41,6 @@ final class TableListing {
         this.resources = resources;
         this.catalog = catalog;
         this.finder = finder;
-        this.scan = new CatalogScan(root, resources.cores());
         this.addsLabels = addsLabels;
     }
 
@@ -53,15 +51,15 @@ final class TableListing {
     /** Reads the records of the wanted names, and no others. */
     List<String> only(Predicate<String> wanted) {
         Set<String> named = new TreeSet<>(catalog.names());
-        named.addAll(adoptedAmong(root.folders(""), wanted.and(folder -> !named.contains(folder))));
+        named.addAll(adoptedAmong(catalog.topFolders(), wanted.and(folder -> !named.contains(folder))));
         return List.copyOf(existing(named.stream().filter(wanted).toList(), record -> {}));
     }
 
     private List<String> byLabels() {
-        Future<List<String>> folders = resources.cores().submitBlocking(() -> root.folders(""));
+        Future<List<String>> folders = resources.cores().submitBlocking(catalog::topFolders);
         // Migration writes its records before its mark.
         Set<String> doubtful = new TreeSet<>(catalog.unmigrated());
-        Map<String, CatalogScan.Entry> entries = scan.run(() -> Cores.await(folders));
+        Map<String, CatalogScan.Entry> entries = catalog.scan();
         doubtful.addAll(adoptedAmong(
                 Cores.await(folders), folder -> !entries.containsKey(folder) && !doubtful.contains(folder)));
         List<String> labelled = new ArrayList<>();

@@ -50,6 +50,21 @@ class TableListingTest {
     }
 
     @Test
+    void thousandsOfFoldersAreListedInRangesOnceTheirNamesAreKnown() {
+        Node node = cluster.startRemote("");
+        List<String> names = IntStream.range(0, 3000)
+                .boxed()
+                .flatMap(i -> Stream.of("u" + i, "u" + i + "-b", "u" + i + ".c"))
+                .sorted()
+                .toList();
+        names.forEach(name -> cluster.store.objects().create(Catalog.FOLDER + name + "/x"));
+        Catalog catalog = new Catalog(node.store, node.resources.resources());
+
+        assertThat(catalog.names()).filteredOn(name -> name.startsWith("u")).isEqualTo(names);
+        assertThat(catalog.names()).filteredOn(name -> name.startsWith("u")).isEqualTo(names);
+    }
+
+    @Test
     void theListingFollowsCreatesDropsAndRenamesWhetherOrNotTheyLeaveLabels() {
         List<Node> writers = List.of(cluster.start(), cluster.startRemote(""));
         Node lister = cluster.startRemote("");

@@ -110,6 +110,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public List<String> foldersAfter(String namePrefix, String startAfter, int limit) {
+        return parent.foldersAfter(prefix + namePrefix, startAfter, limit);
+    }
+
+    @Override
     public boolean delete(List<String> names) {
         return parent.delete(names.stream().map(name -> prefix + name).toList());
     }

@@ -81,6 +81,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public List<String> foldersAfter(String prefix, String startAfter, int limit) {
+        return inner.foldersAfter(prefix, startAfter, limit);
+    }
+
+    @Override
     public boolean delete(List<String> names) {
         return inner.delete(names);
     }

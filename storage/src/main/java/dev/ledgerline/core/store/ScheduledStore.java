@@ -106,7 +106,14 @@ public final class ScheduledStore extends ForwardingStore {
 
     @Override
     public List<String> folders(String prefix) {
-        return hedged(prefix, Kind.LIST, 0, () -> inner.folders(prefix));
+        return FolderPages.all(this, prefix);
+    }
+
+    /** Only a folder's first page is hedged. Full ones are slower than the listings that set the time for that, so all would be. */
+    @Override
+    public List<String> foldersAfter(String prefix, String startAfter, int limit) {
+        Supplier<List<String>> page = () -> inner.foldersAfter(prefix, startAfter, limit);
+        return startAfter.isEmpty() ? hedged(prefix, Kind.LIST, 0, page) : once(prefix, 0, page);
     }
 
     @Override

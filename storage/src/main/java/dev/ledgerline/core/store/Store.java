@@ -3,6 +3,7 @@ package dev.ledgerline.core.store;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,19 @@ public interface Store {
 
     /** The folders directly under {@code prefix}, which is empty or ends with a slash: sorted, last step only. */
     List<String> folders(String prefix);
+
+    /**
+     * One page of {@link #folders}, in the order of their objects' names, which is not quite that of the steps.
+     *
+     * @param startAfter has no slash. Only the folders whose objects sort behind it are given, so its own is
+     */
+    default List<String> foldersAfter(String prefix, String startAfter, int limit) {
+        return folders(prefix).stream()
+                .filter(step -> Names.ORDER.compare(step + "/", startAfter) > 0)
+                .sorted(Comparator.comparing(step -> step + "/", Names.ORDER))
+                .limit(limit)
+                .toList();
+    }
 
     /**
      * Deletes in no stated order, durably on return. Absent objects are fine.

@@ -228,6 +228,18 @@ public abstract class StoreContract {
     }
 
     @Test
+    void foldersAreListedInPagesInTheOrderOfTheirObjects() {
+        List.of("in/a/1", "in/a/2", "in/a-1/1", "in/a0/1", "in/b/c/1", "in/aa")
+                .forEach(name -> store.create(name, text("x")));
+
+        assertThat(store.foldersAfter("in/", "", 2)).containsExactly("a-1", "a");
+        assertThat(store.foldersAfter("in/", "a", 9)).containsExactly("a-1", "a", "a0", "b");
+        assertThat(store.foldersAfter("in/", "a0", 9)).containsExactly("a0", "b");
+        assertThat(store.foldersAfter("in/", "a-10", 9)).containsExactly("a", "a0", "b");
+        assertThat(store.foldersAfter("in/", "b0", 9)).isEmpty();
+    }
+
+    @Test
     void moreThanAThousandObjectsAreListedAndDeleted() {
         List<String> names = new ArrayList<>();
         for (int i = 0; i < 1100; i++) {
