@@ -96,9 +96,11 @@ final class Challenge {
         return !givesUp;
     }
 
-    /** Amid SlowDowns a quick write is luck. But a peer that gets none of them either is cut off. */
+    /** Amid SlowDowns, or while its own calls queue, a quick write is luck. But a peer that gets no answer at all is cut off. */
     private boolean isFaster(Health health, Duration waited) {
-        if (health == Health.STUCK && table.storage().store().isThrottled()) {
+        if (health == Health.STUCK
+                && (table.storage().store().isThrottled()
+                        || table.storage().resources().io().wasShortLately())) {
             return false;
         }
         Duration own = probe.measure(table, health == Health.STORELESS);

@@ -410,6 +410,10 @@ public final class Ledger implements AutoCloseable {
         }
     }
 
+    void recheckContact(OpenTable table) {
+        contact.recheck(table.log().log());
+    }
+
     void checkContact() {
         contact.check();
     }

@@ -193,12 +193,17 @@ public final class Maintenance implements AutoCloseable {
         if (!MADE_UP_LATER.contains(kind.name) || tables.areFewAwake()) {
             return round;
         }
-        // The large ones must keep up, and a silent log is asked until it answers.
+        // The large ones must keep up.
         return () -> round.stream()
-                .filter(table -> !isStoreCrowded()
-                        || table.isLarge()
-                        || table.log().log().hasBeenSilentFor(Duration.ZERO))
+                .filter(table -> !isStoreCrowded() || table.isLarge() || kind.name.equals("follow"))
                 .iterator();
+    }
+
+    /** Following a small table among many only spares its next request some time, and so waits for calmer seconds. */
+    private boolean mayFollow(OpenTable table) {
+        return tables.areFewAwake()
+                || table.isLarge()
+                || !(ledger.resources().io().wasShortLately() || isStoreCrowded());
     }
 
     private boolean isStoreCrowded() {
@@ -242,6 +247,10 @@ public final class Maintenance implements AutoCloseable {
 
     private Duration follow(OpenTable table) {
         TableLog log = table.log();
+        if (!mayFollow(table)) {
+            ledger.recheckContact(table);
+            return FOLLOW_EVERY;
+        }
         long versionBefore = log.head().peek().version();
         if (!table.maintenance().keepUp()) {
             ledger.follow(table);

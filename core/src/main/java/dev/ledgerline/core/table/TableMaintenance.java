@@ -171,7 +171,7 @@ final class TableMaintenance {
     boolean keepUp() {
         return round("following", () -> {
             long before = keptUpSlot;
-            if (table.log().hasBeenSilentFor(Duration.ZERO) || !table.head().keepUp()) {
+            if (table.log().hasBeenSilentFor(MOVING_WITHIN) || !table.head().keepUp()) {
                 return false;
             }
             TableState state = table.served(table.head().peek());

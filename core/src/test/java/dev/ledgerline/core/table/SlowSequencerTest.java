@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.cluster.Health;
+import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
 import java.time.Duration;
@@ -116,6 +117,23 @@ class SlowSequencerTest {
 
         follower.reports.put("slow", Health.STORELESS);
         watch(1);
+        assertThat(sequencer()).isEqualTo("follower");
+    }
+
+    @Test
+    void soDoesOneThatIsShortOfConnectionsItself() {
+        follower.reports.put("slow", Health.STUCK);
+
+        for (int round = 0; round < 20; round++) {
+            follower.resources.resources().io().once("", 0, () -> {
+                IoScheduler.noteThrottling();
+                return true;
+            });
+            watch(1);
+        }
+        assertThat(sequencer()).isEqualTo("slow");
+
+        watch(8);
         assertThat(sequencer()).isEqualTo("follower");
     }
 

@@ -221,6 +221,11 @@ public final class IoScheduler {
         return mostCalls() < MOST_CALLS || connections.wereShortLately();
     }
 
+    /** Whether the logs' calls have had to queue in the last few seconds, or any has just been throttled. Takes no lock. */
+    public boolean wasShortLately() {
+        return connections.wereShortLately();
+    }
+
     /** Whether calls that somebody is waiting for have to queue. */
     public boolean isCrowded() {
         return connections.isCrowded();
