@@ -55,6 +55,7 @@ public final class Maintenance implements AutoCloseable {
     private final OpenTables tables;
     private final List<Kind> kinds;
     private final Kind watching;
+    private final int mostTakeovers;
     private final Semaphore takeovers;
 
     /** Only the thread that opens tables uses it, once that has started. */
@@ -66,7 +67,8 @@ public final class Maintenance implements AutoCloseable {
         this.ledger = ledger;
         this.platform = ledger.platform();
         this.tables = ledger.openTables();
-        this.takeovers = new Semaphore(ledger.resources().io().mostCalls() / 2);
+        this.mostTakeovers = ledger.resources().io().mostCalls() / 2;
+        this.takeovers = new Semaphore(mostTakeovers);
         this.watching = punctual("watch", WATCH_EVERY, this::watch);
         this.kinds = List.of(
                 whileDue("checkpoint", 4, Duration.ofMillis(10), TableMaintenance::checkpoint),
@@ -206,8 +208,9 @@ public final class Maintenance implements AutoCloseable {
                 || !(ledger.resources().io().wasShortLately() || isStoreCrowded());
     }
 
+    /** Or about to be, by the takeovers of a lost member's tables. */
     private boolean isStoreCrowded() {
-        return ledger.resources().io().isCrowded();
+        return ledger.resources().io().isCrowded() || takeovers.availablePermits() < mostTakeovers;
     }
 
     private void putIdleTablesToSleep() {

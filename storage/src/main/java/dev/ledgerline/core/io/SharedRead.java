@@ -82,6 +82,10 @@ public final class SharedRead<S> {
         private final Semaphore settled = new Semaphore(0);
         private final AtomicInteger unanswered = new AtomicInteger();
         private volatile boolean hasFailed;
+
+        /** It then waits for one read that has no early hedge, so those of its others would gain little. */
+        private boolean hasSeldomRead;
+
         private BooleanSupplier condition = () -> true;
 
         Wait(Platform platform, Haste haste) {
@@ -164,8 +168,9 @@ public final class SharedRead<S> {
                 long sinceNanos = platform.nanoTime() - startedNanos;
                 if (inFlight == 0) {
                     isSeldom = sinceNanos > SELDOM_NANOS;
+                    owner.hasSeldomRead |= isSeldom;
                 } else {
-                    long spacingNanos = hasRead ? hedgeNanos(owner.haste) : firstNanos(owner.haste);
+                    long spacingNanos = hasRead ? hedgeNanos(owner) : firstNanos(owner.haste);
                     if (sinceNanos < spacingNanos) {
                         return spacingNanos - sinceNanos;
                     } else if (inFlight >= MOST_IN_FLIGHT || (hasRead && !io.tryHedgeSharedRead())) {
@@ -173,7 +178,7 @@ public final class SharedRead<S> {
                     }
                 }
                 read = begin(subject);
-                nextNanos = hedgeNanos(owner.haste);
+                nextNanos = hedgeNanos(owner);
             }
             platform.start(read);
             return nextNanos;
@@ -200,14 +205,15 @@ public final class SharedRead<S> {
     }
 
     /** A read is repeated before it is late only where that can help: if the store's times vary, and not for want of room here. */
-    private long hedgeNanos(Haste haste) {
+    private long hedgeNanos(Wait wait) {
+        Haste haste = wait.haste;
         Latencies reads = io.logReads();
         if (haste == Haste.RELAYED) {
             return PATIENCE.toNanos();
         } else if (io.isScarce()) {
             return Math.max(LEAST_SCARCE_HEDGE_NANOS, reads.lateNanos());
         }
-        boolean isEager = !isSeldom && reads.varyWidely();
+        boolean isEager = !isSeldom && !wait.hasSeldomRead && reads.varyWidely();
         return Math.max(LEAST_HEDGE_NANOS, isEager ? (long) (reads.medianNanos() * haste.hedges) : reads.lateNanos());
     }
 

@@ -84,10 +84,7 @@ class SharedReadTest {
     @CsvSource({"128, 60, 2", "48, 60, 1", "128, 20, 1"})
     void aBarelyLateReadIsRepeatedOnlyWithRoomAndWhereTimesVary(int connections, int slowMillis, int reads) {
         io = new IoScheduler(new HeldThreads(), connections);
-        for (int i = 0; i < 2 * Latencies.GROUP; i++) {
-            Duration time = Duration.ofMillis(i % 3 == 0 ? slowMillis : 20);
-            IoClass.LOG.run(() -> io.hedged("t", Kind.READ, 0, () -> pass(time)));
-        }
+        haveReadsTakeUpTo(slowMillis);
         SharedRead<Integer> read = io.share(asked::add, Integer::equals);
         begin(read, 1);
         underWay.remove().run();
@@ -102,6 +99,32 @@ class SharedReadTest {
 
         assertThat(wait.await()).isTrue();
         assertThat(begun).containsExactly(reads);
+    }
+
+    @Test
+    void aQuietTablesWaitRepeatsNoReadThatItSharesWithBusyOnes() {
+        haveReadsTakeUpTo(60);
+        SharedRead<Integer> ofAllTables = io.share(asked::add, Integer::equals);
+        begin(ofAllTables, 1);
+        underWay.remove().run();
+
+        SharedRead.Wait wait = begin(ofAllTables, 1).require(io.share(asked::add, Integer::equals), 1);
+        List<Integer> begun = new ArrayList<>();
+        clock.advance(Duration.ofMillis(15));
+        clock.onNextSleepOf(Duration.ofMillis(1), () -> {
+            begun.add(underWay.size());
+            underWay.forEach(Runnable::run);
+        });
+
+        assertThat(wait.await()).isTrue();
+        assertThat(begun).containsExactly(2);
+    }
+
+    private void haveReadsTakeUpTo(int slowMillis) {
+        for (int i = 0; i < 2 * Latencies.GROUP; i++) {
+            Duration time = Duration.ofMillis(i % 3 == 0 ? slowMillis : 20);
+            IoClass.LOG.run(() -> io.hedged("t", Kind.READ, 0, () -> pass(time)));
+        }
     }
 
     private boolean pass(Duration time) {
