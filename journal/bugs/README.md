@@ -70,7 +70,6 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
-- [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
@@ -141,6 +140,8 @@ None of these has a test. They come on top of the known issues that have no link
 
 ## Fixed since 0.4.0
 
+- [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)
+- [Reads waited for a slot that was later than its copy](reads-wait-for-a-late-slot.md)
 - [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A copy that landed without its slot stopped a sound table](lone-copy-stopped-a-sound-table.md)
 - [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)

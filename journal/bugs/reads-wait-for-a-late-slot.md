@@ -1,6 +1,6 @@
-# Reads wait for a slot that is later than its copy
+# Reads waited for a slot that was later than its copy
 
-Open. It costs time, and gives no wrong answer. Format 4 has no copies, and is spared.
+Fixed. It cost time, and gave no wrong answer. No release had it.
 
 **Found by** the script `cluster/04`, which holds one slot's PUT back for 15 s on MinIO, and by the benchmark with throttled writes.
 
@@ -12,8 +12,12 @@ The probe finds the copy alone, and cannot tell that from an acknowledged slot t
 | Option | |
 | --- | --- |
 | The sequencer passes over copies of its own slots in flight | Wrong. A process that cannot write may have served that copy in its slot's place, and the sequencer's read would be older |
-| A reader lets the copy stand in at once, and stores the slot in the background | Not built. A full store is read that way already. But a repeat would then be answered while only the copy is stored, so it must first wait for that PUT. So must a root, behind which a successor would not miss the slot. And the simulation's referee counts only stored slots as part of the log |
+| **A reader lets the copy stand in at once, and stores the slot in the background** | Chosen. A full store was read that way already. A fence, a slot, a root, a milestone and the answer to a repeat first wait for that PUT. Until it lands, the version before does not begin to expire |
 
-**Test** `SlotCopiesTest.aReadNeedsNoWriteWhileASlotIsLaterThanItsCopy` is expected to fail.
+That left a follower waiting a second for the slot to be confirmed, and then for a write of its own that ended the term. A copy that was later than its slot did the same.
+A stalled sequencer now says so, and the follower tells it which slot it is about to serve. No later word is older. A first try told any sequencer that gave no word, which made a takeover wait for one that was cut off.
+A command with `--store` can ask nobody, so it still ends the term of a sequencer that confirms nothing for a second.
 
-After a fix, the script's read gives the late slot's version or a later one. To go on testing retention, it must hold the copy back too.
+**Test** `SlotCopiesTest.aReadNeedsNoWriteWhileASlotIsLaterThanItsCopy` and the four after it. The simulation's referee and `terms.pml` take a slot to be in the log once its copy is.
+
+The script's read now gives the late slot's version or a later one. With the copy held back too, it finds version 1 kept for its whole retention.

@@ -47,6 +47,8 @@
 #define LIST_AGAIN 15
 #define HEED_PRUNING 16
 #define GLANCE_AT_REACH 17
+#define STORE_BEFORE_REPEAT 18
+#define STORE_BEFORE_FENCE 19
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -74,7 +76,7 @@ inline checkFence(before, first) {
     assert(nothingServedIsLeftOut)
 }
 
-hidden byte noCommitIsLost, nothingServedIsLeftOut, noReadIsStale, stopsOnlyForALoss, lastSlotIsRepaired, isUnreached;
+hidden byte noCommitIsLost, noSlotIsOnlyACopy, nothingServedIsLeftOut, noReadIsStale, stopsOnlyForALoss, lastSlotIsRepaired, isUnreached;
 hidden byte i, t;
 
 inline checkNextFence(ordinal, term) {
@@ -150,12 +152,28 @@ inline lead(ordinal, term, slots) {
 }
 
 /* Reads a term to its first absent slot, from the floor's root, and again if cleanup has passed that meanwhile. */
+/* A copy stands in for its slot until this process has stored that. The store may also get it sooner, as a late landing. */
+#define SEES(term, n) (slot[AT(term, n)] || standIns & (1 << (n)))
+
+inline storeStandIns(term) {
+    d_step {
+        n = 0;
+        do
+        :: standIns >> n ->
+           slot[AT(term, n)] = slot[AT(term, n)] || standIns & (1 << n);
+           n++
+        :: else -> break
+        od;
+        n = 0; standIns = 0
+    }
+}
+
 inline readToEnd(term, last) {
     do
     :: d_step { from = MAX(floor, fence[term]); last = from }
        do
-       :: d_step { slot[AT(term, last + 1)] -> last++ }
-       :: !slot[AT(term, last + 1)] -> break
+       :: d_step { SEES(term, last + 1) -> last++ }
+       :: !SEES(term, last + 1) -> break
        od;
        if
        :: floor <= from || !DOES(HEED_FLOOR) -> from = 0; break
@@ -199,7 +217,7 @@ inline mend(term, n) {
        :: else -> stop()
        fi;
        if
-       :: copy[AT(term, n)] && DOES(PUT_BACK) -> slot[AT(term, n)] = 1; further = further || n == last + 1
+       :: copy[AT(term, n)] && DOES(PUT_BACK) -> standIns = standIns | (1 << n); further = further || n == last + 1
        :: atomic { !copy[AT(term, n)] && !slot[AT(term, n)] && !IS_LEFT_OUT(n) && !PASSED(n) && DOES(HEED_PRUNING) -> stop() }
        :: else
        fi
@@ -224,7 +242,7 @@ inline corroborate(term, last) {
     :: DOES(HEED_STATEMENT) && stated > last ->
        further = 1;
        if
-       :: DOES(REQUIRE_NEXT) && !slot[AT(term, last + 1)] && !IS_LEFT_OUT(last + 1) && !PASSED(last + 1) ->
+       :: DOES(REQUIRE_NEXT) && !SEES(term, last + 1) && !IS_LEFT_OUT(last + 1) && !PASSED(last + 1) ->
           require(term, last + 1)
        :: else
        fi
@@ -241,7 +259,7 @@ inline require(wantedTerm, wanted) {
     fi
 }
 
-#define READING byte from, last, stated, statedTerm, copies, n; bit further
+#define READING byte from, last, stated, statedTerm, copies, n, standIns; bit further
 
 /* A reader reads once more at most. An heir goes on until a listing shows nothing behind the end that it has read. */
 inline readWhole(term, isHeir) {
@@ -287,11 +305,17 @@ proctype heir(byte ordinal; byte own) {
     :: DOES(END_BEFORE_READING) && GLANCE -> endTerm(before); glance(before)
     :: else -> readWhole(before, true); endTerm(before)
     fi;
+    if
+    :: DOES(STORE_BEFORE_FENCE) -> storeStandIns(before)
+    :: else
+    fi;
     d_step {
         holder[ordinal + 1] == NOBODY;
         holder[ordinal + 1] = own;
         fence[own] = last + 1;
         checkFence(before, last + 1);
+        noSlotIsOnlyACopy = lost || CLEANUP || HOLDS(before, last);
+        assert(noSlotIsOnlyACopy);
 #ifdef REACH_LEFT_OUT_COPY
         isUnreached = !copy[AT(before, last + 1)];
         assert(isUnreached);
@@ -331,6 +355,10 @@ proctype reader() {
         checkNextFence(ordinal, term)
     }
     /* If the slot is lost before its second record is stored, no answer can be kept. */
+    if
+    :: DOES(STORE_BEFORE_REPEAT) -> storeStandIns(term)
+    :: else
+    fi;
     listReach(term);
     n = stated;
     do
@@ -343,6 +371,8 @@ proctype reader() {
     fi;
     d_step {
         !lost;
+        noSlotIsOnlyACopy = CLEANUP || HOLDS(term, last);
+        assert(noSlotIsOnlyACopy);
         acknowledged[term] = MAX(acknowledged[term], last);
         checkNextFence(ordinal, term)
     }

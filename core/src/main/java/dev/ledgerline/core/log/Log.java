@@ -241,7 +241,7 @@ public final class Log {
      */
     public boolean contend(long ordinal, Slot fence) {
         SlotName name = ordinal == 0 ? new SlotName(0, 0, fence.number()) : SlotName.ofFence(ordinal);
-        IoClass.LOG.run(store::putBack);
+        storeStandIns();
         byte[] bytes = seal(fence);
         if (!IoClass.LOG.call(() -> store.create(name.objectName(), ByteBuffer.wrap(bytes)))) {
             return false;
@@ -258,28 +258,40 @@ public final class Log {
     /** Stores a slot, sealed into {@code bytes}, of a term that this process began. Repeating a call that failed is safe. */
     public void put(long ordinal, Slot slot, byte[] bytes) {
         SlotName name = new SlotName(ordinal, slot.term(), slot.number());
-        IoClass.LOG.run(store::putBack);
+        storeStandIns();
         IoClass.LOG.run(() -> store.put(name.objectName(), ByteBuffer.wrap(bytes)));
         // One slow read does not make a store silent that takes writes.
         silence.end();
         objects.remember(name, slot, bytes);
     }
 
-    /** Stores a slot from its copy. If the store is full, or this process may not write, it {@linkplain #standIn stands in}. */
+    /**
+     * Stores a slot from its copy, which {@linkplain #standIn stands in} until then. A remote store is not waited for: there
+     * the slot may merely be late, and this write would hang like its own.
+     */
     public void putBack(SlotCopy copy, byte[] bytes) {
-        try {
-            IoClass.LOG.run(() -> store.put(copy.slotName().objectName(), ByteBuffer.wrap(bytes)));
-        } catch (StoreException e) {
-            if (!e.isLasting() && !StoreException.tellsOfFullStore(e)) {
-                throw e;
-            }
-            standIn(copy, bytes);
-        }
+        standIn(copy, bytes);
+        store.beginPuttingBack(store.isRemote() ? storage.platform()::start : Runnable::run);
     }
 
-    /** Has this process read the copy in the place of its slot, and store that before it writes a fence or another slot. */
+    /** Has this process read the copy in the place of its slot, and store that before it writes anything that rests on it. */
     public void standIn(SlotCopy copy, byte[] bytes) {
         store.add(copy.slotName().objectName(), bytes);
+    }
+
+    /** Whether the store may still lack this slot, which has been read from its copy. Reads nothing. */
+    public boolean hasStandIn(long slot) {
+        return store.standsIn(nameOf(slot));
+    }
+
+    /** Comes before a fence, a slot, a root, a milestone and the answer to a repeat. As a rule there are none. */
+    public void storeStandIns() {
+        store.putBack();
+    }
+
+    /** For background work: the same without a wait or a failure. */
+    public void retryStandIns() {
+        store.beginPuttingBack(storage.platform()::start);
     }
 
     /** Drops slots from the cache that nobody is likely to read again. */

@@ -1,5 +1,7 @@
 package dev.ledgerline.core.log;
 
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Span;
@@ -8,16 +10,23 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A log's folder as a process sees it that cannot put a slot back from its copy: the copy stands in for it. Whoever follows
+ * A log's folder as a process sees it that has yet to put a slot back from its copy: the copy stands in for it. Whoever follows
  * the slot's term puts it back, so it is as much a part of the log as one that has just landed. Thread-safe.
  */
 final class StandIns extends ForwardingStore {
+    private static final Logger LOG = LoggerFactory.getLogger(StandIns.class);
+
     private final Map<String, byte[]> slots = new ConcurrentHashMap<>();
+    private final Set<String> underWay = ConcurrentHashMap.newKeySet();
 
     StandIns(Store logFolder) {
         super(logFolder);
@@ -27,12 +36,35 @@ final class StandIns extends ForwardingStore {
         slots.put(name, bytes);
     }
 
+    boolean standsIn(String name) {
+        return slots.containsKey(name);
+    }
+
     /** Afterwards the store itself has them all. */
     void putBack() {
+        slots.forEach(this::putBack);
+    }
+
+    /** Begins that for each slot for which it is not under way. A failure leaves the slot to the next call. */
+    void beginPuttingBack(Executor threads) {
         slots.forEach((name, bytes) -> {
-            inner.put(name, ByteBuffer.wrap(bytes));
-            slots.remove(name);
+            if (underWay.add(name)) {
+                threads.execute(() -> {
+                    try {
+                        putBack(name, bytes);
+                    } catch (LedgerlineException e) {
+                        LOG.debug("{} is not put back yet: {}", name, e.detail());
+                    } finally {
+                        underWay.remove(name);
+                    }
+                });
+            }
         });
+    }
+
+    private void putBack(String name, byte[] bytes) {
+        IoClass.LOG.run(() -> inner.put(name, ByteBuffer.wrap(bytes)));
+        slots.remove(name);
     }
 
     @Override

@@ -34,6 +34,7 @@ public final class Audit {
         log.binding().requireInForce();
         check.requireRunning();
         check.heedNotices();
+        log.retryStandIns();
         if (listsSlots) {
             log.copyWatch().look();
             Optional.ofNullable(known.lastTerm()).ifPresent(liveness::audit);

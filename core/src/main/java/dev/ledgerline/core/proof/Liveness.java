@@ -171,13 +171,16 @@ public final class Liveness {
 
     /**
      * For a caller that will wait until the sequencer gives no word, since the record has met this {@code failure}. Throws
-     * unless the term has lost its marker, or the store is full.
+     * unless the store is full, or takes a delete, and so is no more than closed to new objects.
      */
     public void endWithoutRecord(Term term, StoreException failure) {
-        if (term.tenure() != null && !StoreException.tellsOfFullStore(failure)) {
+        if (term.tenure() == null) {
+            withdraw(term);
+        } else if (failure.isUnanswered() || failure.isDenied()) {
             throw failure;
+        } else if (!StoreException.tellsOfFullStore(failure)) {
+            tenures.tryDelete();
         }
-        withdraw(term);
     }
 
     /** For a term that never began. It ends nothing, since a marker may come back. */

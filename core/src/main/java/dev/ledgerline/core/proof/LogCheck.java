@@ -268,6 +268,7 @@ public final class LogCheck {
             if (confirmed.stamp() != null
                     && !log.milestones().states(confirmed.slot())
                     && log.binding().isKept()) {
+                log.storeStandIns();
                 log.milestones().add(milestoneOf(confirmed));
             }
         });
@@ -293,11 +294,11 @@ public final class LogCheck {
             return;
         }
         try {
-            if (log.milestones()
-                    .reach()
-                    .coveredUpTo(milestoneOf(served))
-                    .filter(isEnough)
-                    .isEmpty()) {
+            Reach reach = log.milestones().reach();
+            if (reach.confirmed().filter(isEnough).isEmpty()) {
+                log.storeStandIns();
+            }
+            if (reach.coveredUpTo(milestoneOf(served)).filter(isEnough).isEmpty()) {
                 requireMilestone(served.slot(), milestoneOf(served));
             }
         } catch (StoreException e) {

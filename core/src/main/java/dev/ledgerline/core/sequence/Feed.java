@@ -9,6 +9,7 @@ import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a table's sequencer for its last confirmed slots, and answers that question for others. Thread-safe. */
 public final class Feed {
+    /** In the place of a word: the sequencer answers, but has had a slot in flight for too long to know where the log ends. */
+    static final long STALLED = -2;
+
+    /** No batch of slots is this short. */
+    private static final byte[] SAYS_STALLED = {0};
+
     /** A little below what a message between coordinators may hold. */
     private static final long MAX_RECENT_BYTES = 4 << 20;
 
@@ -100,11 +107,13 @@ public final class Feed {
         if (sequencer == null
                 || sequencer.term() != question.term()
                 || !isFromThisStore(question)
-                || !sequencer.knowsEnd()
                 || head.isStopped()) {
             return new byte[0];
         } else if (question.isForProof()) {
-            return SequencerProof.answer(head, question);
+            return SequencerProof.answer(head, sequencer, question);
+        } else if (!sequencer.knowsEnd()) {
+            // A follower in format 4 may be of 0.4.0.
+            return head.peek().hasTenure() ? SAYS_STALLED.clone() : new byte[0];
         }
         RecentSlots recent = sequencer.recent();
         recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
@@ -141,7 +150,7 @@ public final class Feed {
         }
     }
 
-    /** The last slot that the sequencer as of {@code at} had confirmed at some moment during this call, or -1. */
+    /** The last slot that the sequencer as of {@code at} had confirmed at some moment during this call, or a negative number. */
     private long lastSlot(TableState at) {
         Entry.Fence sequencer = Objects.requireNonNull(at.sequencer());
         if (sequencer.equals(missed)) {
@@ -172,9 +181,9 @@ public final class Feed {
     private long ask(TableState known) {
         Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
         byte[] answer = answerOf(sequencer, known.slot());
-        long last = answer.length == 0 ? -1 : follow(sequencer, answer);
+        long last = answer.length == 0 ? -1 : Arrays.equals(answer, SAYS_STALLED) ? STALLED : follow(sequencer, answer);
         // The first question also proves the store and opens a connection, often in two cold processes.
-        missed = last < 0 && (!isRemote() || sequencer.equals(askedBefore)) ? sequencer : null;
+        missed = last == -1 && (!isRemote() || sequencer.equals(askedBefore)) ? sequencer : null;
         askedBefore = sequencer;
         askedNanos = nanoTime();
         return last;

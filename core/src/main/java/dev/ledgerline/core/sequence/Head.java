@@ -285,9 +285,10 @@ public final class Head {
         sequencersWord = word;
     }
 
-    /** Has a follower's reads wait for what {@code proof} begins, unless that is null. */
-    void askForProofsWith(Function<Claim, SharedRead.@Nullable Wait> proof) {
+    /** Has a follower's reads wait for what {@code proof} begins, unless that is null. See also {@link HighWatermark#tellWith}. */
+    void askForProofsWith(Function<Claim, SharedRead.@Nullable Wait> proof, Predicate<Claim> tell) {
         sequencersProof = proof;
+        watermark.tellWith(tell);
     }
 
     /** Has a read that got no word ask {@code outlasts}, which may wait for the next term, whether that has begun. */

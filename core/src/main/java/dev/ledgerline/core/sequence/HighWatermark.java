@@ -7,12 +7,15 @@ import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.Liveness;
+import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.proof.TermProof.Claim;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -41,9 +44,11 @@ final class HighWatermark {
     /** A command that reads the store itself may have no right to change it, and answers no coordinator's clients. */
     private volatile boolean isCoordinator = true;
 
+    private volatile Predicate<Claim> tell = claim -> false;
+
     /**
      * @param served a state that this process may serve
-     * @param sequencersWord the sequencer's last slot, or -1
+     * @param sequencersWord the sequencer's last slot, or a negative number
      */
     HighWatermark(
             Log log,
@@ -64,6 +69,11 @@ final class HighWatermark {
 
     void serveNoClients() {
         isCoordinator = false;
+    }
+
+    /** Has a probe {@code tell} a stalled sequencer of the slot that it has found. True if that was heard. */
+    void tellWith(Predicate<Claim> tell) {
+        this.tell = tell;
     }
 
     /** Whether it is plain to see that {@code found} may be served. Reads nothing. */
@@ -98,7 +108,7 @@ final class HighWatermark {
 
     /**
      * Whether no read that takes the sequencer's word can fall behind {@code found}. A sequencer that answers is waited for,
-     * since it stops doing so once a slot has been in flight for {@link Sequencer#WORD_LASTS}.
+     * since it stops doing so once a slot has been in flight for {@link Sequencer#WORD_LASTS}. It is then told of the slot instead.
      */
     private boolean awaitConfirmation(TableState found, Entry.Fence term) {
         if (!term.marked() || leadership.leads(found)) {
@@ -108,7 +118,7 @@ final class HighWatermark {
         long quietSinceNanos = platform.nanoTime();
         for (int unanswered = 0; !isServable(found); platform.sleep(LOOKS_APART)) {
             long word = sequencersWord.applyAsLong(found);
-            if (word >= found.slot()) {
+            if (word >= found.slot() || (word == Feed.STALLED && tell.test(new Claim(term, LogCheck.lastOf(found))))) {
                 return true;
             }
             unanswered = word < 0 ? unanswered + 1 : 0;

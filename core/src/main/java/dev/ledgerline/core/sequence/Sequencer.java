@@ -240,6 +240,10 @@ public final class Sequencer {
         return state.isSequencedBy(term()) && state.slot() >= pipeline.lastSent();
     }
 
+    synchronized boolean hasSent(long slot) {
+        return slot <= pipeline.lastSent();
+    }
+
     /** False once a slot has been in flight for so long that a reader who cannot end the term may have served it. */
     synchronized boolean knowsEnd() {
         return pipeline.isYoungerThan(WORD_LASTS);

@@ -9,6 +9,7 @@ import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.proof.TermProof;
 import dev.ledgerline.core.proof.TermProof.Claim;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class SequencerProof {
     /** No answer about slots is this short. */
     private static final byte[] HOLDS = {1};
+
+    /** No proof, but the sequencer gives no word from now on that is older than the follower's slot. */
+    private static final byte[] NOTED = {2};
 
     /** Longer than nearly any proof on a distant store. */
     private static final Duration PATIENCE = Duration.ofMillis(150);
@@ -52,11 +56,16 @@ public final class SequencerProof {
 
     /** Has the table's reads ask a sequencer for whose address {@code isOffered} says that it takes such questions. */
     public static void attach(TableLog table, StoreProof storeProof, Feed.Line line, Predicate<String> isOffered) {
-        table.head().askForProofsWith(new SequencerProof(table, storeProof, line, isOffered)::begin);
+        SequencerProof proof = new SequencerProof(table, storeProof, line, isOffered);
+        table.head().askForProofsWith(proof::begin, proof::tell);
     }
 
-    /** For a follower that is known to be on this store. Returns no bytes unless the proof holds. */
-    static byte[] answer(Head head, Feed.Question question) {
+    /** For a follower that is known to be on this store. Its slot is sure to be in the log, though maybe still in flight. */
+    static byte[] answer(Head head, Sequencer sequencer, Feed.Question question) {
+        if (sequencer.hasSent(question.after()) && (question.after() > head.lastSlot() || !sequencer.knowsEnd())) {
+            head.noteServed(question.after());
+            return NOTED.clone();
+        }
         long confirmed = head.lastSlot();
         TableState newest = head.peek();
         Entry.Fence term = newest.sequencer();
@@ -79,15 +88,31 @@ public final class SequencerProof {
     }
 
     private boolean ask(Claim claim) {
+        boolean holds = Arrays.equals(answerTo(claim), HOLDS);
+        if (!holds) {
+            lastMiss = new Miss(claim.term().term(), platform.nanoTime());
+        }
+        return holds;
+    }
+
+    /** Whether the sequencer has heard that this process is about to serve that slot. */
+    private boolean tell(Claim claim) {
+        try {
+            if (!isOffered.test(claim.term().address())) {
+                return false;
+            }
+            byte[] answer = answerTo(claim);
+            return Arrays.equals(answer, NOTED) || Arrays.equals(answer, HOLDS);
+        } catch (StoreException e) {
+            return false;
+        }
+    }
+
+    private byte[] answerTo(Claim claim) {
         long term = claim.term().term();
-        byte[] answer = line.ask(
+        return line.ask(
                 claim.term().address(),
                 () -> new Feed.Question(term, claim.slot().number(), storeProof.present(term), true),
                 PATIENCE);
-        boolean holds = Arrays.equals(answer, HOLDS);
-        if (!holds) {
-            lastMiss = new Miss(term, platform.nanoTime());
-        }
-        return holds;
     }
 }

@@ -102,7 +102,7 @@ final class OpenTable {
                 table,
                 proof,
                 (address, question, patience) -> peers.slotsAfter(address, table.name(), question.get(), patience),
-                peers::offersProofs);
+                address -> peers.canCall(address) && peers.offersProofs(address));
         RollCall.attach(table, members, router::callRoll);
         RunKeeper keeper = new RunKeeper(table, planner, router, peers.self());
         this.earlySearch = new EarlyFileSearch(table);

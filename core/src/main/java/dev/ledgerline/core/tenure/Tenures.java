@@ -8,6 +8,7 @@ import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,11 @@ public final class Tenures {
         if (isOwn(id)) {
             get(id).mend();
         }
+    }
+
+    /** Deletes an object that never exists, to see whether the store would. */
+    public void tryDelete() {
+        root.delete(List.of(FOLDER + "none"));
     }
 
     private Tenure open(long id, boolean isNew) {

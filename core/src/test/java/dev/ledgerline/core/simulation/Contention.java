@@ -106,6 +106,7 @@ final class Contention {
                     world.truth.count("record lost");
                     world.scheduler.note(newest + " is lost");
                     world.store.objects().delete(newest);
+                    world.faults.holdNextFence();
                 }
                 return;
             }

@@ -16,6 +16,8 @@ import dev.ledgerline.core.tenure.Ending;
 import dev.ledgerline.core.tenure.Tenures;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,6 +26,10 @@ import java.util.stream.Stream;
 final class DurableLog {
     private final World world;
     private final String name;
+
+    /** The slots in the log of which only the copies have been stored yet. */
+    private final NavigableMap<Long, String> awaited = new TreeMap<>();
+
     private String folder;
     private CatalogRecord seal;
     private long nextRecord;
@@ -46,6 +52,7 @@ final class DurableLog {
 
     /** Shows each entry of the next slot to {@code reader}, with the slot's number. Returns false if there is none yet. */
     boolean advance(ObjLongConsumer<Entry> reader) {
+        awaited.values().removeIf(world.store::isDurable);
         if (isLost && advanceCatalog()) {
             return true;
         }
@@ -88,6 +95,11 @@ final class DurableLog {
         return true;
     }
 
+    /** Whether this slot and all before it have been stored. */
+    boolean hasStored(long slot) {
+        return awaited.headMap(slot, true).values().stream().allMatch(world.store::isDurable);
+    }
+
     /** The log is about to be removed, so its successor may come without a seal. */
     void lose() {
         isLost = true;
@@ -128,6 +140,7 @@ final class DurableLog {
         if (record.placement() != null) {
             folder = record.placement().logPath() + "/";
             nextSlot = 0;
+            awaited.clear();
             ordinal = 0;
             isOfFormat3 = false;
             nextSlotName = folder + TableFixture.firstTermSlot(0);
@@ -135,20 +148,34 @@ final class DurableLog {
         return true;
     }
 
-    /** A slot is in the log if it is durable while no record ends its term, or if the next fence lies behind it. */
+    /** A slot is in the log if it or its copy is durable while no record ends its term, or if the next fence lies behind it. */
     private Slot nextInLog() {
-        Slot slot = durable(nextSlotName);
+        Slot stored = durable(nextSlotName);
+        Slot slot = stored == null && tenure != null && isOfFormat3
+                ? copiesOf(nextSlot).findAny().map(this::durable).orElse(null)
+                : stored;
         if (!isOfFormat3) {
             return slot;
         }
         Slot fence = durable(folder + SlotName.ofFence(ordinal + 1).objectName());
+        if (fence != null) {
+            assertThat(hasStored(fence.number()))
+                    .as("the slots before a fence are stored")
+                    .isTrue();
+        }
         if (fence == null) {
-            return isUnended() ? slot : null;
+            if (slot == null || !isUnended()) {
+                return null;
+            } else if (stored == null) {
+                world.truth.count("copy before its slot");
+                awaited.put(nextSlot, nextSlotName);
+            }
+            return slot;
         }
         assertThat(fence.number()).as("the slot of a fence").isGreaterThanOrEqualTo(nextSlot);
         if (fence.number() > nextSlot) {
             world.truth.count("slot kept after its term");
-            return slot;
+            return stored;
         }
         if (slot != null || durable(folder + new SlotName(ordinal, term, nextSlot + 1).objectName()) != null) {
             world.truth.count("slot left out");
@@ -187,6 +214,7 @@ final class DurableLog {
     private Stream<String> copiesOf(long slot) {
         return secondRecords()
                 .filter(object -> object.contains("/" + Ordinals.descending(slot) + "-")
+                        && object.contains(HexFormat.of().toHexDigits(term))
                         && object.contains(TableFixture.SLOT_COPY + ordinal + "-"));
     }
 

@@ -23,6 +23,7 @@ final class Faults {
     private final List<Machine> outsiders = new ArrayList<>();
     private Runnable whileSlotIsHeldUp = () -> {};
     private boolean active;
+    private boolean holdsNextFence;
 
     Faults(World world) {
         this.world = world;
@@ -69,6 +70,13 @@ final class Faults {
             whileSlotIsHeldUp.run();
         }
         int mostMillis = world.scenario.slotMillis() * (isHeldUp ? 8 : 1);
+        if (isSlow
+                && holdsNextFence
+                && step.kind() == Kind.CREATE
+                && step.name().endsWith("/fence")) {
+            holdsNextFence = false;
+            return Duration.ofMillis(10L * world.scenario.slotMillis());
+        }
         return latency(step.isWrite()).plusMillis(isSlow ? random.nextInt(mostMillis) : 0);
     }
 
@@ -81,6 +89,11 @@ final class Faults {
 
     void whileSlotIsHeldUp(Runnable action) {
         whileSlotIsHeldUp = action;
+    }
+
+    /** Lets the slots in flight land before it. */
+    void holdNextFence() {
+        holdsNextFence = true;
     }
 
     boolean areRaging() {

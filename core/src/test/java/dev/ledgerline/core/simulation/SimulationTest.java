@@ -52,6 +52,7 @@ class SimulationTest {
                     .containsKeys(
                             "marker lost",
                             "record lost",
+                            "copy before its slot",
                             "outsider served",
                             "removed folder",
                             "drop without a seal",

@@ -42,6 +42,7 @@ final class Truth {
     private final World world;
     private final DurableLog log;
     private final List<Version> versions = new ArrayList<>();
+    private final List<Long> slots = new ArrayList<>();
     private final List<Map<String, Long>> epochs = new ArrayList<>(List.of(Map.of()));
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<String, Long> counts = new TreeMap<>();
@@ -95,18 +96,19 @@ final class Truth {
         } while (log.advance((entry, slot) -> take(entry, slot, judge)));
     }
 
-    /** Whether the store could lose the slot of this version, and still show that it had it. */
+    /** Whether the store has had the slot of this version, and could lose it and still show that. */
     boolean hasSecondRecord(long number) {
         Entry.Commit commit = version(number).commit;
-        return log.secondRecords().anyMatch(object -> {
-            String last = object.substring(object.lastIndexOf('/') + 1);
-            String confirmed = last.replaceFirst(".*-after-", "");
-            return Long.parseLong(confirmed.split("-", -1)[1]) >= number
-                    || (last.contains(TableFixture.SLOT_COPY)
-                            && Envelope.SLOT.read(world.store.objects(), object, Slot.class).commits().stream()
-                                    .anyMatch(copied -> copied.version() == number
-                                            && copied.author().equals(commit.author())));
-        });
+        return log.hasStored(slots.get((int) number - 1))
+                && log.secondRecords().anyMatch(object -> {
+                    String last = object.substring(object.lastIndexOf('/') + 1);
+                    String confirmed = last.replaceFirst(".*-after-", "");
+                    return Long.parseLong(confirmed.split("-", -1)[1]) >= number
+                            || (last.contains(TableFixture.SLOT_COPY)
+                                    && Envelope.SLOT.read(world.store.objects(), object, Slot.class).commits().stream()
+                                            .anyMatch(copied -> copied.version() == number
+                                                    && copied.author().equals(commit.author())));
+                });
     }
 
     List<String> unsettledSlots() {
@@ -124,6 +126,7 @@ final class Truth {
             model.apply(version.edit);
             epochs.add(epochsAfter(write));
             versions.add(version);
+            slots.add(slot);
             write.versions.add(commit.version());
         }
     }

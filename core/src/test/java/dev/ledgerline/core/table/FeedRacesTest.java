@@ -143,11 +143,7 @@ class FeedRacesTest {
         sequencer.store.crashAt(0, Kind.CREATED.of("log/"));
         assertThatThrownBy(() -> sequencer.append(1)).isInstanceOf(SimulatedCrash.class);
         Cluster.Node reader = cluster.start();
-        reader.store.onEveryStep(step -> {
-            if (step.kind() == Kind.CREATE) {
-                throw new StoreException(isOldStore ? "The store failed." : "No space left on device");
-            }
-        });
+        reader.store.failAlways(Kind.CREATE.of(""));
         assertThat(reader.version()).isEqualTo(2);
     }
 
@@ -167,7 +163,8 @@ class FeedRacesTest {
     @Test
     void aCommandThatMerelyFailsToEndATermServesNoUnconfirmedSlot() {
         Cluster.Node command = cluster.start();
-        command.store.failAlways((isOldStore ? Kind.DELETE : Kind.CREATE).of(""));
+        command.store.failAlways(
+                isOldStore ? Kind.DELETE.of("") : Kind.DELETE.of("").or(Kind.CREATE.of("")));
         assertRefused(ErrorCode.BUSY, command::version);
     }
 

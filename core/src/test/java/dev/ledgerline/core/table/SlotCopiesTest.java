@@ -4,10 +4,12 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
@@ -408,19 +410,88 @@ class SlotCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "reads-wait-for-a-late-slot", failsWith = "a read while the slot is late")
     void aReadNeedsNoWriteWhileASlotIsLaterThanItsCopy() {
         Node node = cluster.startRemote("a");
         node.append(2);
-        node.store.failAlways(Kind.CREATED.of(TableFixture.SLOT_COPY));
-        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> node.send(Edit.remove("file-1"), KEYED));
-        loseLastSlot();
-        node.store.heal();
-        node.store.failAlways(SLOT);
+        holdSlotBack(node);
 
         assertThat(catchThrowable(node::version))
                 .as("a read while the slot is late")
                 .isNull();
+    }
+
+    @Test
+    void norDoesAFollowersWhichLeavesTheTermAlone() {
+        Node sequencer = cluster.startRemote("a");
+        Node follower = cluster.startRemote("b");
+        sequencer.append(2);
+        follower.assertCurrent();
+        holdSlotBack(sequencer);
+        follower.store.failAlways(Kind.CREATE.of("").or(Kind.DELETE.of("")));
+        long startNanos = cluster.clock.nanoTime();
+
+        assertThat(follower.version()).isEqualTo(3);
+
+        assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(20));
+        assertThat(cluster.isLastTermUnended()).isTrue();
+    }
+
+    @Test
+    void aSequencerThatWasToldOfASlotInFlightGivesNoOlderWord() {
+        Node sequencer = cluster.startRemote("a");
+        Node follower = cluster.startRemote("b");
+        sequencer.append(2);
+        follower.assertCurrent();
+        // So it answers while an earlier slot is late.
+        follower.feedLink = stalled -> new byte[1];
+        List<Long> served = new ArrayList<>();
+        sequencer.pauseAt(COPY, () -> served.addAll(List.of(follower.version(), sequencer.version())));
+
+        sequencer.append(1);
+
+        assertThat(served).containsExactly(3L, 3L);
+        assertThat(sequencer.table().log().leadership().terms()).isOne();
+    }
+
+    @Test
+    void aRepeatARootAndAMilestoneWaitForTheLateSlot() {
+        Node node = cluster.startRemote("a");
+        node.append(2);
+        String late = holdSlotBack(node);
+        TableLog log = node.table().log();
+        TableState served = log.current();
+
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> log.head().requireMilestoneOf(3, served));
+        assertRefused(ErrorCode.BUSY, () -> log.roots().write(served));
+        log.takeover().recordMilestone();
+        assertThat(log.log().milestones().newest().orElseThrow().version()).isEqualTo(2);
+
+        node.store.heal();
+        log.head().audit();
+        assertThat(objects.names()).contains(late);
+        assertThat(node.send(Edit.remove("file-1"), KEYED)).isEqualTo(3);
+    }
+
+    @Test
+    void aVersionsRetentionDoesNotBeginBeforeTheLateSlotIsStored() {
+        Node node = cluster.startRemote("a");
+        node.append(2);
+        holdSlotBack(node);
+        cluster.clock.advance(
+                node.table().log().head().peek().definition().retention().plusMinutes(1));
+
+        assertThat(node.version()).isEqualTo(3);
+        assertThat(node.files(At.version(2))).isEqualTo(cluster.model.newest());
+    }
+
+    /** Version 3 is in flight for over a second, and only its copy has landed. Returns the slot's name. */
+    private String holdSlotBack(Node sequencer) {
+        sequencer.store.failAlways(Kind.CREATED.of(TableFixture.SLOT_COPY));
+        assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> sequencer.send(Edit.remove("file-1"), KEYED));
+        String late = loseLastSlot();
+        sequencer.store.heal();
+        sequencer.store.failAlways(SLOT);
+        return late;
     }
 
     @Test

@@ -84,6 +84,8 @@ public final class Roots {
             log.binding().requireInForce();
             throw log.lacks(last);
         }
+        // A successor that starts from this root would not miss the slot.
+        log.storeStandIns();
         Envelope.ROOT.create(store, RootName.of(root).objectName(), root);
         return root;
     }

@@ -18,9 +18,12 @@ public record StoreDates(Store logFolder, RetentionClock clock) {
 
     /**
      * The later of a slot's own date and the store's. A slot counts only once those that were in flight before it have landed
-     * too. A date after {@code nowMillis} is wrong, and passed over.
+     * too, so one that is still awaited is dated now. A date after {@code nowMillis} is wrong, and passed over.
      */
     long of(Log log, Slot slot, long nowMillis) {
+        if (LongStream.rangeClosed(slot.lastConfirmed() + 1, slot.number()).anyMatch(log::hasStandIn)) {
+            return Math.max(nowMillis, slot.timeMillis());
+        }
         long storedMillis = LongStream.rangeClosed(slot.lastConfirmed() + 1, slot.number())
                 .flatMap(number -> logFolder.storedMillis(log.nameOf(number)).stream())
                 .filter(millis -> millis <= nowMillis + 2 * RESOLUTION_MILLIS)
