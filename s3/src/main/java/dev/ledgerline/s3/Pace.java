@@ -40,6 +40,7 @@ final class Pace {
     private final Map<IoClass, Semaphore> turns = Map.of(
             IoClass.LOG, new Semaphore(8, true),
             IoClass.FOREGROUND, new Semaphore(4, true),
+            IoClass.BULK, new Semaphore(2, true),
             IoClass.FILL_AHEAD, new Semaphore(1, true),
             IoClass.UPKEEP, new Semaphore(1, true));
 

@@ -25,6 +25,7 @@ import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.plan.Splits;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -253,7 +254,7 @@ public final class Merges {
             if (schemaVersion == null && !result.adds().isEmpty()) {
                 ActionSchema.of(head.definition()).requirePlainNames();
             }
-            prepare(parse(id), task, result, List.of()).run();
+            IoClass.BULK.run(storage.resources().cores().inBulk(() -> prepare(parse(id), task, result, List.of())));
         });
     }
 
@@ -263,14 +264,20 @@ public final class Merges {
      * last, which only waits for the store again.
      */
     public Supplier<Runnable> fetchResult(String id, int task, byte[] handle) {
-        TableState head =
-                awaitingResult(id, task, () -> Handles.fetch(storage, handle)).orElse(null);
+        TableState head = awaitingResult(id, task, () -> IoClass.BULK.run(() -> Handles.fetch(storage, handle)))
+                .orElse(null);
         if (head == null) {
             return () -> () -> {};
         }
         return () -> {
-            Change result = Handles.accept(storage, head, handle);
-            return prepare(parse(id), task, result, Change.fromBytes(handle).inlineIds());
+            Runnable store = storage.resources()
+                    .cores()
+                    .inBulk(() -> prepare(
+                            parse(id),
+                            task,
+                            Handles.accept(storage, head, handle),
+                            Change.fromBytes(handle).inlineIds()));
+            return () -> IoClass.BULK.run(store);
         };
     }
 

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.table;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.write.merge.MergeRehearsal;
 import java.time.Duration;
 import java.util.function.Predicate;
@@ -48,17 +48,19 @@ final class Rehearsals {
             if (!hasBegun
                     && state.files().liveFiles() >= fewestFiles
                     && table.maintenance().isFilled()) {
-                MergeRehearsal.sourceIn(state)
-                        .ifPresent(source -> rehearse(table.log().storage(), state, source, pause));
+                MergeRehearsal.sourceIn(state).ifPresent(source -> rehearse(table.log(), state, source, pause));
             }
         }
     }
 
-    private void rehearse(Storage storage, TableState state, RunRef source, Predicate<Duration> pause) {
+    private void rehearse(TableLog table, TableState state, RunRef source, Predicate<Duration> pause) {
         hasBegun = true;
-        try (MergeRehearsal rehearsal = new MergeRehearsal(storage, planner, state, source)) {
+        try (MergeRehearsal rehearsal = new MergeRehearsal(table.storage(), planner, state, source)) {
             for (int step = 0; step < STEPS && pause.test(PAUSE); step++) {
-                rehearsal.step();
+                // A real merge warms the same code, and needs the cores.
+                if (table.head().peek().merges().isEmpty()) {
+                    rehearsal.step();
+                }
             }
             LOG.info("Rehearsed a merge");
         } catch (LedgerlineException e) {

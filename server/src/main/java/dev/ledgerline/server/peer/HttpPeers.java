@@ -11,6 +11,7 @@ import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.runtime.Daemons;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
@@ -85,7 +86,13 @@ public final class HttpPeers implements Peers, AutoCloseable {
     public HttpPeers(String self, @Nullable Tokens tokens, @Nullable SSLContext tls, int callers) {
         this.self = self;
         this.tokens = tokens;
-        QueuedThreadPool threads = new QueuedThreadPool(THREADS, 2);
+        QueuedThreadPool threads = new QueuedThreadPool(THREADS, 2) {
+            /** Bulk threads borrow too, and would pass their priority on. */
+            @Override
+            public Thread newThread(Runnable job) {
+                return Daemons.usual(getName(), job);
+            }
+        };
         threads.setName("peer");
         http.setExecutor(threads);
         http.setMaxConnectionsPerDestination(2 * callers);

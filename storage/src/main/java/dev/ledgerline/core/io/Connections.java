@@ -188,7 +188,7 @@ final class Connections {
     }
 
     synchronized boolean isCrowded() {
-        return !waiting.isEmpty() && !waiting.first().ioClass.isBackground();
+        return !waiting.isEmpty() && waiting.first().ioClass.compareTo(IoClass.FOREGROUND) <= 0;
     }
 
     synchronized int waiting() {
@@ -300,7 +300,8 @@ final class Connections {
             case LOG -> place.share.table.isEmpty() ? most : most - 1 - place.share.heldByLog / LOG_CALLS_PER_FREE;
             case FOREGROUND -> heldBySilent + left * 5 / 8;
             // A busy log alone can hold three eighths, and it is the one that needs compaction most.
-            case FILL_AHEAD, UPKEEP -> heldBySilent + Math.min(left * 3 / 8 + place.share.heldByLog, left * 9 / 16);
+            case BULK, FILL_AHEAD, UPKEEP ->
+                heldBySilent + Math.min(left * 3 / 8 + place.share.heldByLog, left * 9 / 16);
         };
     }
 }

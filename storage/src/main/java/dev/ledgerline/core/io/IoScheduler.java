@@ -65,6 +65,9 @@ public final class IoScheduler {
     /** Every commit in flight waits for a late slot, so no crowd of reads may spend what would resend it. */
     private final HedgeBudget slotHedgeBudget;
 
+    /** A merge waits for the slowest of thousands of calls, and must not spend what would resend a slot or a plan's read. */
+    private final HedgeBudget bulkHedgeBudget;
+
     private final HedgeBudget twinBudget;
     private final HedgeBudget sharedHedgeBudget;
     private final ByteBudget byteBudget;
@@ -83,6 +86,7 @@ public final class IoScheduler {
         this.connections = new Connections(platform, mostCalls);
         this.hedgeBudget = new HedgeBudget(platform, READ_HEDGES_PER_SECOND);
         this.slotHedgeBudget = new HedgeBudget(platform, SLOT_HEDGES_PER_SECOND);
+        this.bulkHedgeBudget = new HedgeBudget(platform, READ_HEDGES_PER_SECOND);
         this.twinBudget = new HedgeBudget(platform, TWINS_PER_SECOND);
         this.sharedHedgeBudget = new HedgeBudget(platform, SHARED_HEDGES_PER_SECOND);
         this.byteBudget = new ByteBudget(platform);
@@ -273,7 +277,7 @@ public final class IoScheduler {
             this.call = call;
             this.isSlot = kind != Kind.READ && kind != Kind.LIST;
             this.isAwaitedRead = kind == Kind.READ && ioClass == IoClass.FOREGROUND;
-            this.budget = isSlot ? slotHedgeBudget : hedgeBudget;
+            this.budget = ioClass == IoClass.BULK ? bulkHedgeBudget : isSlot ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
             // The quicker of two is a fifth quicker at the median, which no later copy can be. A lone slot holds up
             // only its own commit, and goes without: journal/the-bill.md has the price of each choice.
@@ -294,7 +298,8 @@ public final class IoScheduler {
         T run(Connections.Place first) {
             long startNanos = platform.nanoTime();
             // Slots are confirmed in order, so a commit waits for the slowest of several.
-            long dueNanos = (isSlot ? latencies.slowNanos() : latencies.lateNanos()) + bytes * NANOS_PER_BYTE;
+            long dueNanos = (isSlot && ioClass != IoClass.BULK ? latencies.slowNanos() : latencies.lateNanos())
+                    + bytes * NANOS_PER_BYTE;
             send(first);
             if (wantsTwin) {
                 hedgeIf(twinBudget.trySpend());
@@ -331,7 +336,7 @@ public final class IoScheduler {
         /** Takes over a connection from its caller. */
         private void send(Connections.Place place) {
             running++;
-            platform.startAtOnce(() -> ioClass.run(() -> attempt(place)));
+            platform.forCaller().startAtOnce(() -> ioClass.run(() -> attempt(place)));
         }
 
         private void attempt(Connections.Place place) {

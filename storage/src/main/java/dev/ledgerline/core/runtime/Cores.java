@@ -66,6 +66,14 @@ public interface Cores extends AutoCloseable {
         return inTurn(new Effort(), job);
     }
 
+    /**
+     * Runs a job on one of the {@linkplain Platform#bulk threads that give way}, and waits for it. Its helpers are such threads
+     * too, and its calls to the store come after those of requests. It must not read or write the log, since others would wait.
+     */
+    default <T> T inBulk(Supplier<T> job) {
+        return IoClass.ofBulkWork().call(job);
+    }
+
     /** Begins a job that mostly waits for the store. It runs on the caller if no thread is free. */
     <T> Future<T> submitBlocking(Callable<T> job);
 

@@ -12,6 +12,8 @@ public enum IoClass {
     LOG(3),
     /** A request or a command is waiting. */
     FOREGROUND(120),
+    /** One of hundreds of pieces of a large job, such as a merge. Somebody waits for it, but for seconds. */
+    BULK(120),
     /** Fills the local disk ahead of need. */
     FILL_AHEAD(30),
     /** Compaction and cleanup. */
@@ -37,6 +39,11 @@ public enum IoClass {
     /** Whether nobody is waiting for such a call. */
     public boolean isBackground() {
         return this == FILL_AHEAD || this == UPKEEP;
+    }
+
+    /** The class of bulk work that the calling thread begins. */
+    static IoClass ofBulkWork() {
+        return current() == FOREGROUND ? BULK : current();
     }
 
     /** Runs {@code work}, whose calls to the store are of this class. */

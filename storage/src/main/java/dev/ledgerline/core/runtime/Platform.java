@@ -54,12 +54,23 @@ public interface Platform {
         return true;
     }
 
+    /** The same machine, whose threads give way to all others if it has such threads. They must do nothing for the log. */
+    default Platform bulk() {
+        return this;
+    }
+
+    /** For jobs that serve only the calling thread's work. */
+    default Platform forCaller() {
+        IoClass ioClass = IoClass.current();
+        return ioClass == IoClass.BULK || (ioClass != IoClass.LOG && Daemons.isOnBulkThread()) ? bulk() : this;
+    }
+
     static Platform system() {
         return SystemPlatform.INSTANCE;
     }
 
     /** The real machine, with at most so many threads for {@link #start} and {@link #tryStart} together. */
     static Platform system(int threads) {
-        return new SystemPlatform(threads);
+        return SystemPlatform.of(threads, Boolean.getBoolean(SystemPlatform.HAS_PRIORITIES));
     }
 }

@@ -42,6 +42,7 @@ final class PooledCores implements Cores {
     private final Semaphore displaceable;
     private final Turns turns;
     private final Semaphore storeThreads;
+    private final Semaphore bulkStoreThreads;
     private final Platform platform;
     private final ThreadPoolExecutor backgroundThread = new ThreadPoolExecutor(
             1,
@@ -63,6 +64,7 @@ final class PooledCores implements Cores {
                 ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         this.platform = platform;
         this.storeThreads = new Semaphore(Math.max(STORE_THREADS_PER_LOOP, storeThreads));
+        this.bulkStoreThreads = new Semaphore(this.storeThreads.availablePermits());
         this.displaceable = new Semaphore(DISPLACED_THREADS_PER_CORE * count);
         for (int core = 0; core < count; core++) {
             Daemons.named("core-" + core, this::serve).start();
@@ -177,6 +179,19 @@ final class PooledCores implements Cores {
     }
 
     @Override
+    public <T> T inBulk(Supplier<T> job) {
+        IoClass ioClass = IoClass.ofBulkWork();
+        if (Daemons.isOnBulkThread() || platform.bulk().equals(platform)) {
+            return ioClass.call(job);
+        }
+        FutureTask<T> task = new FutureTask<>(() -> ioClass.call(job));
+        if (!platform.bulk().tryStart(Trace.carry(() -> turns.onAccount(Effort.bulk(), task)))) {
+            task.run();
+        }
+        return Cores.await(task);
+    }
+
+    @Override
     public <T> Future<T> submitBlocking(Callable<T> job) {
         FutureTask<T> task = new FutureTask<>(job);
         IoClass ioClass = IoClass.current();
@@ -233,24 +248,26 @@ final class PooledCores implements Cores {
     }
 
     private void displace(Thread waiting) {
-        if (tryStart(displaceable, this::serve)) {
+        if (tryStart(platform, displaceable, this::serve)) {
             threads.remove(waiting);
         }
     }
 
     private boolean tryStoreThread(Runnable job) {
+        Platform threads = platform.forCaller();
+        Semaphore permits = threads.equals(platform) ? storeThreads : bulkStoreThreads;
         return !backgroundThread.isShutdown()
-                && tryStart(storeThreads, () -> {
+                && tryStart(threads, permits, () -> {
                     try {
                         job.run();
                     } finally {
-                        storeThreads.release();
+                        permits.release();
                     }
                 });
     }
 
     /** Keeps one of the permits if the job has begun. */
-    private boolean tryStart(Semaphore permits, Runnable job) {
+    private static boolean tryStart(Platform platform, Semaphore permits, Runnable job) {
         if (!permits.tryAcquire()) {
             return false;
         }

@@ -11,10 +11,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** The real machine. */
 final class SystemPlatform implements Platform {
-    static final SystemPlatform INSTANCE = new SystemPlatform(Integer.MAX_VALUE);
+    static final SystemPlatform INSTANCE = of(Integer.MAX_VALUE, false);
+
+    /** The launcher sets this property where the JVM passes its threads' priorities on to the system. */
+    static final String HAS_PRIORITIES = "ledgerline.priorities";
 
     private static final Path UPTIME = Path.of("/proc/uptime");
 
@@ -23,8 +27,22 @@ final class SystemPlatform implements Platform {
 
     private final SharedThreads threads;
 
-    SystemPlatform(int mostThreads) {
-        this.threads = new SharedThreads(mostThreads);
+    private final Platform bulk;
+
+    private SystemPlatform(SharedThreads threads, @Nullable Platform bulk) {
+        this.threads = threads;
+        this.bulk = bulk == null ? this : bulk;
+    }
+
+    static SystemPlatform of(int mostThreads, boolean hasPriorities) {
+        return new SystemPlatform(
+                new SharedThreads(mostThreads),
+                hasPriorities ? new SystemPlatform(new SharedThreads(mostThreads / 2, Daemons.BULK_POOL), null) : null);
+    }
+
+    @Override
+    public Platform bulk() {
+        return bulk;
     }
 
     @Override

@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which threads compute, since the system would share the cores evenly among all of them. Cheap work has a turn
  * for each core. Costly work shares the cores that this leaves, in short slices and the cheapest first, and leaves one
- * free while cheap work keeps coming. Only speed depends on a turn, so nobody waits long for one. Thread-safe.
+ * free while cheap work keeps coming. Threads that the system runs only when others do not need no such rules, and
+ * just take turns at all of the cores. Only speed depends on a turn, so nobody waits long for one. Thread-safe.
  */
 public final class Turns {
     private static final long SLICE_NANOS = 1_000_000;
+
+    private static final long BULK_SLICE_NANOS = 20_000_000;
 
     /** A core is kept free for this long after cheap work. */
     private static final long RESERVED_NANOS = 1_000_000_000;
@@ -39,6 +42,9 @@ public final class Turns {
     /** Newcomers may pass those who wait, since turns in strict order leave cores idle. */
     private final Semaphore cheapTurns;
 
+    /** More at once would hold the locks that requests need while they queue for a core. */
+    private final Semaphore bulkTurns;
+
     private final AtomicLong cheapTurnsEnded = new AtomicLong();
     private volatile long reservedUntilNanos;
 
@@ -51,7 +57,10 @@ public final class Turns {
     private enum Turn {
         NONE,
         CHEAP,
-        COSTLY
+        COSTLY,
+        BULK,
+        /** A bulk thread that has waited in vain goes ahead for a slice. */
+        OVERDUE
     }
 
     Turns(int cores, Duration patience, LongSupplier nanoClock, LongSupplier threadCpuNanos) {
@@ -60,6 +69,7 @@ public final class Turns {
         this.nanoClock = nanoClock;
         this.threadCpuNanos = threadCpuNanos;
         this.cheapTurns = new Semaphore(cores);
+        this.bulkTurns = new Semaphore(cores, true);
         this.reservedUntilNanos = nanoClock.getAsLong();
     }
 
@@ -84,7 +94,7 @@ public final class Turns {
     /** Runs {@code job} once it has a turn. */
     <T> T inTurn(Effort effort, Supplier<T> job) {
         try (Stay stay = new Stay(effort)) {
-            if (effort.isCostly()) {
+            if (effort.isCostly() || stay.isOnBulkThread) {
                 stay.pace();
             } else if (cheapTurns.tryAcquire() || (!effort.isAwaited() && awaitCheapTurn())) {
                 stay.turn = Turn.CHEAP;
@@ -191,6 +201,7 @@ public final class Turns {
     private final class Stay implements AutoCloseable {
         private final Effort effort;
         private final @Nullable Stay outer = STAY.get();
+        private final boolean isOnBulkThread = Daemons.isOnBulkThread();
         private Turn turn = Turn.NONE;
         private long sliceEndNanos = nanoClock.getAsLong() + SLICE_NANOS;
         private long chargedCpuNanos = threadCpuNanos.getAsLong();
@@ -203,6 +214,10 @@ public final class Turns {
 
         void pace() {
             long nowNanos = nanoClock.getAsLong();
+            if (isOnBulkThread) {
+                paceBulk(nowNanos);
+                return;
+            }
             boolean isSliceOver = nowNanos - sliceEndNanos >= 0;
             if (isSliceOver) {
                 sliceEndNanos = nowNanos + SLICE_NANOS;
@@ -222,12 +237,22 @@ public final class Turns {
             }
         }
 
+        private void paceBulk(long nowNanos) {
+            if (turn == Turn.NONE || nowNanos - sliceEndNanos >= 0) {
+                leave();
+                turn = await(bulkTurns, patience) ? Turn.BULK : Turn.OVERDUE;
+                sliceEndNanos = nanoClock.getAsLong() + BULK_SLICE_NANOS;
+            }
+        }
+
         void leave() {
             if (turn == Turn.CHEAP) {
                 cheapTurnsEnded.incrementAndGet();
                 cheapTurns.release();
             } else if (turn == Turn.COSTLY) {
                 endCostlyTurn();
+            } else if (turn == Turn.BULK) {
+                bulkTurns.release();
             }
             turn = Turn.NONE;
         }

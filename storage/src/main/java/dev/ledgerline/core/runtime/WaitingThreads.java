@@ -14,7 +14,15 @@ public final class WaitingThreads {
     private final Queue<Runnable> queue = new ArrayDeque<>();
     private int running;
 
+    /** Bulk work has threads of its own, so that it keeps no request's reads waiting. */
+    private final WaitingThreads forBulk;
+
     public WaitingThreads(Platform platform, int most) {
+        this(platform, most, new WaitingThreads(platform.bulk(), most, null));
+    }
+
+    private WaitingThreads(Platform platform, int most, @Nullable WaitingThreads forBulk) {
+        this.forBulk = forBulk == null ? this : forBulk;
         this.platform = platform;
         this.most = most;
     }
@@ -42,8 +50,9 @@ public final class WaitingThreads {
             return;
         }
         Loop loop = new Loop(count, job);
+        WaitingThreads helpers = IoClass.current() == IoClass.BULK ? forBulk : this;
         for (int helper = 1; helper < Math.min(count, most); helper++) {
-            offer(Trace.carry(loop::runRemaining));
+            helpers.offer(Trace.carry(loop::runRemaining));
         }
         loop.complete(platform);
     }

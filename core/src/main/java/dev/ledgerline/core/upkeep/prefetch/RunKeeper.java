@@ -110,7 +110,7 @@ public final class RunKeeper {
                         .toList());
                 yield fetchDue(state, hold(lane, large, runsOfSize(Compactor.Size.LARGE, large, state)));
             }
-            case RESULTS -> fetchDue(state, hold(lane, results, resultsOfMerges(state)));
+            case RESULTS -> IoClass.BULK.call(() -> fetchDue(state, hold(lane, results, resultsOfMerges(state))));
             case FOLDS -> folder.runDue();
         };
     }
@@ -149,7 +149,7 @@ public final class RunKeeper {
                 .toList();
         // Plans are asking for the small things already, and would only fetch them themselves. So would a merge's
         // commit.
-        IoClass ioClass = isSmall(first) ? IoClass.FOREGROUND : IoClass.FILL_AHEAD;
+        IoClass ioClass = isSmall(first) ? IoClass.current() : IoClass.FILL_AHEAD;
         int atOnce = !isCached ? 1 : isSmall(first) ? SMALL_THINGS_AT_ONCE : fetchedAtOnce();
         ioClass.run(() -> storage.resources().cores().forEachBlocking(together, atOnce, each -> {
             boolean succeeded = false;

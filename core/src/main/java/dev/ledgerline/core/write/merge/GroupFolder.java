@@ -52,11 +52,13 @@ final class GroupFolder {
         long startNanos = storage.platform().nanoTime();
         Fold fold = Fold.NONE;
         try {
-            fold = fold(
-                    merge.id(),
-                    Change.concat(folds.resultsOf(folds.tasksOf(group)).stream()
-                            .map(TaskResult::change)
-                            .toList()));
+            fold = storage.resources()
+                    .cores()
+                    .inBulk(() -> fold(
+                            merge.id(),
+                            Change.concat(folds.resultsOf(folds.tasksOf(group)).stream()
+                                    .map(TaskResult::change)
+                                    .toList())));
         } catch (LedgerlineException e) {
             // If two of them name one path, the commit says so.
             LOG.info("Some results of merge {} land as they are: {}", merge.id(), e.detail());

@@ -19,6 +19,7 @@ import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
@@ -130,10 +131,11 @@ public final class MergeRehearsal implements AutoCloseable {
 
     /** Reads one task and takes its result in. The first task also plans, and the last passes over all adds. */
     public void step() {
-        copies.resources().cores().inTurn(Effort.bulk(), () -> {
+        Cores cores = copies.resources().cores();
+        cores.inBulk(() -> cores.inTurn(Effort.bulk(), () -> {
             carryOut(tasksDone++ % TASKS);
             return tasksDone;
-        });
+        }));
     }
 
     private void carryOut(int task) {

@@ -102,8 +102,9 @@ final class MergeWorker {
         return numbers.build().toArray();
     }
 
+    /** Writes on a thread that gives way to the store and the relay, which would have machines of their own. */
     private Actions store(long[] files, Runs target, long slot) {
-        Written result = onACore(() -> writeRuns(files, target, slot));
+        Written result = onACore(() -> target.resources().cores().inBulk(() -> writeRuns(files, target, slot)));
         List<String> objects =
                 result.change.runs().flatMap(run -> run.objectNames().stream()).toList();
         Threads.forEach("upload", objects.size(), objects.size(), i -> target.store()
