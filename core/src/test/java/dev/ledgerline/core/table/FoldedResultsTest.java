@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunId;
@@ -15,6 +16,7 @@ import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -156,6 +158,33 @@ class FoldedResultsTest {
         assertThat(objects(".bundle-")).isEmpty();
         assertThat(steps).anyMatch(Kind.READ.of(".result-")).noneMatch(step -> step.name()
                 .endsWith(".0"));
+    }
+
+    @Test
+    void aFoldReadsEachInputOnceThoughTheCacheDropsThem() {
+        crowd();
+        handIn(TASKS);
+        List<String> inputs =
+                objects(".use").stream().map(mark -> mark.replace(".use", ".0")).toList();
+        Cluster.Node far = cluster.startFarAway("far");
+        far.table().log().current();
+        BlockCache cache = (BlockCache) far.table().log().storage().store();
+        List<String> reads = new ArrayList<>();
+        far.pauseAt(
+                step -> {
+                    if (step.kind() == Kind.READ_RANGE && inputs.contains(step.name())) {
+                        reads.add(step.name());
+                        inputs.stream()
+                                .filter(name -> !name.equals(step.name()))
+                                .forEach(name -> cache.forgetBlocks(name.substring(name.indexOf("runs/"))));
+                    }
+                    return false;
+                },
+                () -> {});
+
+        assertThat(fold(far)).isTrue();
+
+        assertThat(reads).containsExactlyInAnyOrderElementsOf(inputs);
     }
 
     @Test

@@ -31,6 +31,7 @@ final class Pruner implements AutoCloseable {
     static final int SMALL_PLAN_FILES = 1 << 14;
 
     private static final int FILES_PER_WAVE = 1 << 16;
+    private static final int FILES_PER_WAVE_OF_SURVEY = 1 << 22;
     private static final int EXAMINED_ROWS_PER_WAVE = 1 << 24;
     private static final int URGENT_UNINDEXED_ROWS = 1 << 17;
     private static final int CROWDED_UNINDEXED_ROWS = 1 << 15;
@@ -62,6 +63,7 @@ final class Pruner implements AutoCloseable {
     private boolean patient;
     private boolean mayPostpone;
     private long filesFound;
+    private int filesPerWave = FILES_PER_WAVE;
 
     Pruner(PlanContext context, List<MaskedRun> files, Condition condition, KeyRange range) {
         this.context = context;
@@ -152,6 +154,11 @@ final class Pruner implements AutoCloseable {
         room.holdEntries();
     }
 
+    /** Says that nobody waits for the first files, and that only their rows are kept. Waves wait for the store in turn. */
+    void useLongWaves() {
+        filesPerWave = FILES_PER_WAVE_OF_SURVEY;
+    }
+
     /** Whether a patient plan throws {@link IndexPending} instead of waiting. */
     void setMayPostpone(boolean may) {
         mayPostpone = may;
@@ -227,7 +234,7 @@ final class Pruner implements AutoCloseable {
         AtomicLong rows = new AtomicLong();
         long mostExamined = rowsExamined.get() + EXAMINED_ROWS_PER_WAVE;
         inParallel(tasks.size(), i -> {
-            if (rows.get() < FILES_PER_WAVE && rowsExamined.get() < mostExamined && !indexUse.isAllowanceSpent()) {
+            if (rows.get() < filesPerWave && rowsExamined.get() < mostExamined && !indexUse.isAllowanceSpent()) {
                 Outcome outcome = prune(tasks.get(i));
                 outcomes[i] = outcome;
                 rows.addAndGet(outcome.found == null ? 0 : outcome.found.count());

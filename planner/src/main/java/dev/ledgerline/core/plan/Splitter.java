@@ -50,6 +50,7 @@ final class Splitter {
     /** Runs the plan, keeping enough of it for up to {@code ranges} ranges, and counts its files. */
     long survey(int ranges, Consumer<Selection> visitor) {
         long mostSamples = Math.min((long) ranges * SAMPLES_PER_RANGE, Math.max(AMPLE_SAMPLES, 4L * ranges));
+        pruner.useLongWaves();
         while (!pruner.isDone()) {
             List<Selection> wave =
                     pruner.nextWave().stream().map(Found::selection).toList();

@@ -1,11 +1,13 @@
 package dev.ledgerline.core.store;
 
+import dev.ledgerline.core.io.IoScheduler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Moves whole files and long ranges into and out of any store, through one small buffer. */
 public final class FileCopies {
@@ -13,18 +15,21 @@ public final class FileCopies {
 
     private FileCopies() {}
 
-    /** Copies an object that is not empty, past any cache. */
+    /** Copies an object that is not empty, past any cache, in requests that are small enough to be repeated when late. */
     public static void copy(Store source, String from, Store target, String to) {
-        long size = source.size(from);
-        if (size <= 0) {
-            throw CorruptException.missing(from);
-        }
-        byte[] buffer = new byte[BUFFER_BYTES];
         try (Upload upload = target.upload(to)) {
-            for (Span piece : new Span(0, size).pieces(BUFFER_BYTES)) {
-                source.readUncached(from, piece.offset(), buffer, 0, (int) piece.length());
-                upload.write(ByteBuffer.wrap(buffer, 0, (int) piece.length()));
-            }
+            AtomicLong copied = new AtomicLong();
+            Store.Sink sink = (offset, bytes, count, size) -> {
+                long known = copied.get() - offset;
+                if (known >= 0 && known < count) {
+                    upload.write(ByteBuffer.wrap(bytes, (int) known, count - (int) known));
+                    copied.set(offset + count);
+                }
+            };
+            long size;
+            do {
+                size = source.stream(from, new Span(copied.get(), IoScheduler.LARGEST_HEDGED_BYTES), sink);
+            } while (copied.get() < size);
             upload.finish();
         }
     }

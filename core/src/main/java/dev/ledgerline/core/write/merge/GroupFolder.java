@@ -8,14 +8,15 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.FileCopies;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,26 +88,33 @@ final class GroupFolder {
         if (runs.isEmpty()) {
             return Optional.empty();
         }
-        Cores cores = storage.resources().cores();
-        cores.forEachBlocking(runs, REQUESTS_AT_ONCE, storage.runs()::fetchIfSmall);
-        try (Spill spill = storage.resources().disk().newSpill()) {
-            RunRef merged = mergeInto(new Runs(spill, storage.resources()), merge, runs);
-            cores.forEachBlocking(
-                    merged.objectNames(),
-                    REQUESTS_AT_ONCE,
-                    object -> FileCopies.copy(spill, object, storage.store(), object));
+        try (Spill spill = IoClass.UPKEEP.call(storage.resources().disk()::newSpill)) {
+            // A full disk would drop cached copies before their turn, and the merge would then fetch them block by
+            // block.
+            List<String> inputs =
+                    runs.stream().flatMap(run -> run.objectNames().stream()).toList();
+            copy(inputs, storage.store(), spill);
+            RunRef merged = mergeIn(Storage.in(spill, storage.resources()), merge, runs);
+            spill.delete(inputs);
+            copy(merged.objectNames(), spill, storage.store());
             return Optional.ofNullable(storage.readBack(merged, Cores.Priority.BULK));
         }
     }
 
-    /** The target is local, so that the turn does not last through the store's writes. */
-    private RunRef mergeInto(Runs target, RunId merge, List<RunRef> runs) {
+    private void copy(List<String> objects, Store source, Store target) {
+        storage.resources()
+                .cores()
+                .forEachBlocking(objects, REQUESTS_AT_ONCE, object -> FileCopies.copy(source, object, target, object));
+    }
+
+    /** Both sides are local, so that the turn lasts through no call to the store. */
+    private RunRef mergeIn(Storage local, RunId merge, List<RunRef> runs) {
         Turns.leave();
         memoryTurn.lock();
         try {
             return Objects.requireNonNull(RunMerger.merge(
-                    storage.openWhole(runs),
-                    target,
+                    local.openWhole(runs),
+                    local.runs(),
                     merge.bornSlot(),
                     0,
                     Duplicates.REFUSE,
