@@ -103,6 +103,51 @@
           <version>${trino.version}</version>
           <scope>test</scope>
         </dependency>
+        <!-- Trino's own Iceberg connector, without the other clouds and catalogs. -->
+        <dependency>
+          <groupId>io.trino</groupId>
+          <artifactId>trino-iceberg</artifactId>
+          <version>${trino.version}</version>
+          <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>io.trino</groupId>
+              <artifactId>trino-filesystem-azure</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>io.trino</groupId>
+              <artifactId>trino-filesystem-gcs</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>io.trino</groupId>
+              <artifactId>trino-filesystem-alluxio</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>net.snowflake</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.projectnessie.nessie</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.apache.iceberg</groupId>
+              <artifactId>iceberg-azure</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.apache.iceberg</groupId>
+              <artifactId>iceberg-gcp</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.apache.iceberg</groupId>
+              <artifactId>iceberg-nessie</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.apache.iceberg</groupId>
+              <artifactId>iceberg-snowflake</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
         <dependency>
           <groupId>dev.ledgerline</groupId>
           <artifactId>ledgerline-s3</artifactId>

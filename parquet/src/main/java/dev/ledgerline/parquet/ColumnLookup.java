@@ -52,12 +52,17 @@ public final class ColumnLookup {
      * @param hazards what readers would, although they find the column
      */
     public record Gaps(
-            BitSet misplaced, BitSet absent, Set<Integer> narrowIds, Set<Integer> lackedIds, List<Hazard> hazards) {
+            BitSet misplaced,
+            BitSet absent,
+            Set<Integer> narrowIds,
+            Set<Integer> lackedIds,
+            List<Hazard> hazards,
+            boolean hasIds) {
         private static final int HAZARD_BYTES = 512;
         private static final int ID_BYTES = 24;
 
         public Gaps with(List<Hazard> others) {
-            return new Gaps(misplaced, absent, narrowIds, lackedIds, others);
+            return new Gaps(misplaced, absent, narrowIds, lackedIds, others, hasIds);
         }
 
         public long bytes() {
@@ -126,7 +131,7 @@ public final class ColumnLookup {
         pair(file, row, byName);
         Set<Integer> lacked = new HashSet<>(ids);
         byName.values().forEach(found -> lacked.remove(found.id));
-        return new Gaps(misplaced(file), absent, narrowIds(byName), Set.copyOf(lacked), hazards);
+        return new Gaps(misplaced(file), absent, narrowIds(byName), Set.copyOf(lacked), hazards, byId);
     }
 
     private static Set<Integer> narrowIds(IdentityHashMap<FileColumn, Expected> byName) {

@@ -57,6 +57,9 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
         OTHER_PARTITION(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG),
         /** A stored partition column may differ from the committed value. */
         UNKNOWN_PARTITION(Engine.PYICEBERG),
+        /** A field has another id than the catalog's. It harms every column. */
+        FOREIGN_IDS(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG),
+
         /** The parts of an array or a map have other field ids than the catalog's. */
         MEMBER_IDS(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG);
 

@@ -2,7 +2,10 @@ package dev.ledgerline.api.schema;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.Periods;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,9 @@ public final class TableProperties {
     /** {@code true} lets Iceberg's own writers append through the catalog. */
     public static final String ICEBERG_APPENDS = "iceberg.appends";
 
+    /** How far behind a load through Iceberg's real manifests may be, as an ISO 8601 period. Without it, none is. */
+    public static final String ICEBERG_LAG = "iceberg.lag";
+
     /** {@code true} lets writers mark rows as deleted. Once set it stays, as {@code false}, since files may still have vectors. */
     public static final String DELETION_VECTORS = "deletionVectors";
 
@@ -28,6 +34,7 @@ public final class TableProperties {
     static final List<String> SETTINGS = List.of(
             ISOLATION,
             ICEBERG_APPENDS,
+            ICEBERG_LAG,
             DELETION_VECTORS,
             REQUIRE_FILES,
             CharPadding.PROPERTY,
@@ -57,6 +64,12 @@ public final class TableProperties {
             if (NAME.matcher(name).matches() && (value != null || !present.containsKey(name))) {
                 SettingNames.requireSettingOrNote(name);
             }
+            if (value != null
+                    && name.equals(ICEBERG_LAG)
+                    && icebergLag(Map.of(name, value)).isZero()) {
+                throw LedgerlineException.badRequest(
+                        "Give " + ICEBERG_LAG + " as an ISO 8601 period from PT1S to P1D, such as PT10M.");
+            }
             List<String> choices = CHOICES.get(name);
             if (value != null && choices != null && !choices.contains(value)) {
                 throw LedgerlineException.badRequest(
@@ -70,6 +83,16 @@ public final class TableProperties {
             throw LedgerlineException.badRequest("A table cannot have both isolation=serializable and"
                     + " iceberg.appends=true, since Iceberg's appends do not tell what their writers have read."
                     + " Unset one of them.");
+        }
+    }
+
+    /** Zero if none is stated. */
+    public static Duration icebergLag(Map<String, String> properties) {
+        try {
+            Duration lag = Periods.parse(properties.getOrDefault(ICEBERG_LAG, "PT0S"));
+            return lag.getSeconds() >= 1 && lag.compareTo(Duration.ofDays(1)) <= 0 ? lag : Duration.ZERO;
+        } catch (DateTimeParseException e) {
+            return Duration.ZERO;
         }
     }
 

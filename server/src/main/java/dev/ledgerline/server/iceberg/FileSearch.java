@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -38,10 +39,26 @@ record FileSearch(Resources resources, WaitingThreads readers, TableInfo table, 
      * @param problem the rest of a refusal that starts with the file's name
      */
     void requireNone(Collection<Selection> files, List<?> sought, Test test, String problem) {
-        files.forEach(some -> requireNone(some, sought, test, problem));
+        for (Selection some : files) {
+            search(some, sought, test, file -> {
+                throw LedgerlineException.badRequest(
+                        file.pages.store().location() + "/" + file.pages.name() + " " + problem);
+            });
+        }
     }
 
-    private void requireNone(Selection files, List<?> sought, Test test, String problem) {
+    /** The rows of the files in which the test finds something. */
+    RoaringBitmap find(Selection files, List<?> sought, Test test) {
+        RoaringBitmap found = new RoaringBitmap();
+        search(files, sought, test, file -> {
+            synchronized (found) {
+                found.add(file.row);
+            }
+        });
+        return found;
+    }
+
+    private void search(Selection files, List<?> sought, Test test, Consumer<Unread> onFound) {
         Passed key = new Passed(table.location(), table.id(), files.run().ref().id(), sought);
         RoaringBitmap known = resources.cache().peek(key);
         if (known != null && known.contains(files.rows())) {
@@ -54,20 +71,20 @@ record FileSearch(Resources resources, WaitingThreads readers, TableInfo table, 
             Pages pages = new Pages(resources.memory(), Use.PLAN, folders.apply(entry), entry.path(), share);
             batch.add(new Unread(pages, entry.size(), entry.row()));
             if (batch.size() == FILES_AT_ONCE) {
-                drain(batch, test, problem, passed);
+                drain(batch, test, onFound, passed);
             }
         }
-        drain(batch, test, problem, passed);
+        drain(batch, test, onFound, passed);
         resources.cache().put(key, passed, KEY_BYTES + passed.getLongSizeInBytes());
     }
 
-    private void drain(List<Unread> batch, Test test, String problem, RoaringBitmap passed) {
+    private void drain(List<Unread> batch, Test test, Consumer<Unread> onFound, RoaringBitmap passed) {
         readers.forEach(batch.size(), i -> {
             Unread file = batch.get(i);
             test.finds(file.pages, file.size).ifPresent(found -> {
                 if (found) {
-                    throw LedgerlineException.badRequest(
-                            file.pages.store().location() + "/" + file.pages.name() + " " + problem);
+                    onFound.accept(file);
+                    return;
                 }
                 synchronized (passed) {
                     passed.add(file.row);

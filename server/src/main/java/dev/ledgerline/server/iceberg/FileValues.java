@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The committed record counts and partition values of files, read alone or with the rest of their block. Not thread-safe. */
-final class FileValues {
+public final class FileValues {
     private static final int NEAR_ROWS = 256;
 
     private final BlockReader blocks = new BlockReader();
@@ -25,18 +25,18 @@ final class FileValues {
     private int firstRow;
     private int endRow;
 
-    FileValues(List<DataType> partitionTypes) {
+    public FileValues(List<DataType> partitionTypes) {
         partitionValues = vectorsOf(partitionTypes);
     }
 
-    static List<Vector> vectorsOf(List<DataType> types) {
+    public static List<Vector> vectorsOf(List<DataType> types) {
         return types.stream()
                 .map(type -> ValueCodec.of(type).kind().newVector())
                 .toList();
     }
 
     /** Returns the index at which the vectors hold that row, until the next call. */
-    int seek(Run wanted, int row) {
+    public int seek(Run wanted, int row) {
         if (!wanted.equals(run) || row < firstRow || row >= endRow) {
             Part part = wanted.part(wanted.partOf(row));
             int block = part.blockOf(row);
@@ -55,11 +55,11 @@ final class FileValues {
         return row - firstRow;
     }
 
-    LongVector recordCounts() {
+    public LongVector recordCounts() {
         return recordCounts;
     }
 
-    Vector partitionValues(int column) {
+    public Vector partitionValues(int column) {
         return partitionValues.get(column);
     }
 }

@@ -46,7 +46,7 @@ enum HandleGuard {
 
     /** PyIceberg's error shows it. */
     private String column(TableInfo table, long version) {
-        return "load_this_table_again_" + TableMetadata.uuidOf(table) + (this == TABLE ? "" : "_" + version);
+        return "load_this_table_again_" + IcebergSchema.uuidOf(table) + (this == TABLE ? "" : "_" + version);
     }
 
     /** What a page's lists of tasks and of delete files begin with. The task may be empty. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.ColumnHistory;
 import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.DataType;
@@ -11,10 +12,12 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldIds;
 import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableDefinition;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * A table's columns in Iceberg's terms. Within one revision, each change adds leaves whose keys count on from those
  * before, so a schema's id tells which of them it has.
  */
-final class IcebergSchema {
+public final class IcebergSchema {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
     private static final int FIRST_PARTITION_ID = 1000;
 
@@ -33,14 +36,19 @@ final class IcebergSchema {
     private final Map<Integer, List<ColumnHistory.Dropped>> dropped;
     private final Map<Integer, JsonNode> defaults = new HashMap<>();
 
-    IcebergSchema(TableDefinition table) {
+    public IcebergSchema(TableDefinition table) {
         this.table = table;
         numbers = table.numbers();
         columns = table.nodes();
         dropped = table.history().dropped().stream().collect(Collectors.groupingBy(ColumnHistory.Dropped::parentId));
     }
 
-    int id() {
+    public static String uuidOf(TableInfo info) {
+        return UUID.nameUUIDFromBytes(info.id().getBytes(StandardCharsets.UTF_8))
+                .toString();
+    }
+
+    public int id() {
         return table.schemaId();
     }
 
@@ -49,16 +57,16 @@ final class IcebergSchema {
         return table.revision() == 0;
     }
 
-    int lastColumnId() {
+    public int lastColumnId() {
         return Math.max(numbers.lastNestedId(), Collections.max(numbers.idsEverUsed()));
     }
 
-    int lastPartitionId() {
+    public int lastPartitionId() {
         return FIRST_PARTITION_ID + table.partitionBy().size() - 1;
     }
 
     /** The schema with this id, which is of the same revision. */
-    ObjectNode schema(int id) {
+    public ObjectNode schema(int id) {
         return JSON.objectNode()
                 .put("type", "struct")
                 .put("schema-id", id)
@@ -66,7 +74,7 @@ final class IcebergSchema {
     }
 
     /** Has an entry for each field and each member of a list or map, in the table's order, and then for the dropped ones. */
-    ArrayNode nameMapping() {
+    public ArrayNode nameMapping() {
         return mapping(columns, ColumnHistory.TOP);
     }
 
@@ -80,7 +88,7 @@ final class IcebergSchema {
         }
     }
 
-    ObjectNode partitionSpec(int id) {
+    public ObjectNode partitionSpec(int id) {
         ObjectNode spec = JSON.objectNode().put("spec-id", id);
         ArrayNode fields = spec.putArray("fields");
         for (Field column : table.partitionColumns()) {

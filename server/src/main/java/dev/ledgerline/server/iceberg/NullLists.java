@@ -10,6 +10,7 @@ import dev.ledgerline.parquet.StructLists;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
 /** PyIceberg turns a null list or map of structs into an empty one, when it reads and when it writes. This refuses both. */
 record NullLists(TableInfo table) {
@@ -32,6 +33,23 @@ record NullLists(TableInfo table) {
         }
     }
 
+    /** The rows of the files that may have one, in any column. */
+    RoaringBitmap among(Selection files, FileSearch search) {
+        RoaringBitmap found = new RoaringBitmap();
+        table.schema().stream()
+                .filter(column -> StructLists.areIn(column.type()))
+                .forEach(column -> found.or(search.find(files, sought(column), test(column))));
+        return found;
+    }
+
+    private static List<?> sought(Field column) {
+        return List.of(StructLists.NULL, column.physicalName());
+    }
+
+    private static FileSearch.Test test(Field column) {
+        return (file, size) -> StructLists.NULL.mayBeIn(file, size, column.physicalName());
+    }
+
     void requireNoneRead(Collection<Selection> files, BitSet selected, FileSearch search) {
         selected.stream()
                 .filter(position -> position < table.schema().size())
@@ -39,8 +57,8 @@ record NullLists(TableInfo table) {
                 .filter(column -> StructLists.areIn(column.type()))
                 .forEach(column -> search.requireNone(
                         files,
-                        List.of(StructLists.NULL, column.physicalName()),
-                        (file, size) -> StructLists.NULL.mayBeIn(file, size, column.physicalName()),
+                        sought(column),
+                        test(column),
                         ("may have a null list or map of structs in the column '%s', which PyIceberg would give as an empty one."
                                         + " Select other columns, or read the table with Ledgerline's Python package.")
                                 .formatted(column.name())));

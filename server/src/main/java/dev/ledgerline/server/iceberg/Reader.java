@@ -33,12 +33,16 @@ enum Reader {
         if (isPyIceberg(exchange)) {
             return PYICEBERG;
         }
-        if ("true".equalsIgnoreCase(exchange.header(HEADER))) {
+        if (claimsNameMapping(exchange)) {
             return LIKE_SPARK;
         }
         boolean likeSpark = request.hasNonNull("snapshot-id")
                 && !request.path("case-sensitive").asBoolean(true);
         return likeSpark ? LIKE_SPARK : UNKNOWN;
+    }
+
+    static boolean claimsNameMapping(Exchange exchange) {
+        return "true".equalsIgnoreCase(exchange.header(HEADER));
     }
 
     static boolean isPyIceberg(Exchange exchange) {

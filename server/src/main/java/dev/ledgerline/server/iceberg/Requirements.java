@@ -42,7 +42,7 @@ record Requirements(@Nullable String tableUuid, Map<String, Integer> numbers) {
     }
 
     void requireSameTable(String name, TableInfo table) {
-        if (tableUuid != null && !tableUuid.equalsIgnoreCase(TableMetadata.uuidOf(table))) {
+        if (tableUuid != null && !tableUuid.equalsIgnoreCase(IcebergSchema.uuidOf(table))) {
             throw LedgerlineException.conflict(
                     "The name '" + name + "' has passed to another table since it was loaded. Load it again.",
                     table.version());

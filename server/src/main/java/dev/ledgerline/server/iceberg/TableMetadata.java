@@ -23,7 +23,6 @@ import dev.ledgerline.core.write.commit.StockAppend;
 import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.routes.JsonList;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -123,12 +122,7 @@ final class TableMetadata {
     }
 
     private static String fileOf(TableInfo info) {
-        return uuidOf(info) + "-" + specId(info, false) + ".metadata.json";
-    }
-
-    static String uuidOf(TableInfo info) {
-        return UUID.nameUUIDFromBytes(info.id().getBytes(StandardCharsets.UTF_8))
-                .toString();
+        return IcebergSchema.uuidOf(info) + "-" + specId(info, false) + ".metadata.json";
     }
 
     /**
@@ -136,7 +130,7 @@ final class TableMetadata {
      * loaded a table from reading the next of that name. PyIceberg would read on without the partition values.
      */
     static int specId(TableInfo info, boolean forPyIceberg) {
-        return forPyIceberg ? 0 : uuidOf(info).hashCode() & (Integer.MAX_VALUE >> 1);
+        return forPyIceberg ? 0 : IcebergSchema.uuidOf(info).hashCode() & (Integer.MAX_VALUE >> 1);
     }
 
     static int unpartitionedSpecId(TableInfo info) {
@@ -148,7 +142,7 @@ final class TableMetadata {
         ObjectNode metadata = JsonNodeFactory.instance
                 .objectNode()
                 .put("format-version", 2)
-                .put("table-uuid", uuidOf(info))
+                .put("table-uuid", IcebergSchema.uuidOf(info))
                 .put("location", info.location())
                 .put("last-sequence-number", info.version())
                 .put("last-updated-ms", info.time().toEpochMilli())

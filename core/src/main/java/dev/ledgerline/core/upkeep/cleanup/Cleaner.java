@@ -111,6 +111,8 @@ public final class Cleaner {
         if (after.floorSlot() > sweptSlot) {
             IoClass.UPKEEP.run(new Sweep(table, after.floorSlot())::run);
             sweptSlot = after.floorSlot();
+            IoClass.UPKEEP.run(() -> new ManifestFolders(table.dataFiles())
+                    .deleteExpired(table.clock().earliestMillis()));
             LOG.debug("Cleaned {} up to version {}", table.name(), after.floorVersion());
         }
     }

@@ -16,6 +16,7 @@ import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
+import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +59,7 @@ final class Orphans {
         if (!dryRun) {
             deleteHiddenNotes();
             deleteHiddenSources();
+            new ManifestFolders(dataFiles).deleteExpired(table.clock().earliestMillis());
         }
         TableState state = table.current();
         String root = state.definition().root();
