@@ -18,6 +18,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.catalog import load_catalog
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.expressions import EqualTo, GreaterThan, GreaterThanOrEqual, IsNaN, IsNull, LessThan, LessThanOrEqual
 from pyiceberg.table import Table
 from pyroaring import BitMap
@@ -111,6 +112,9 @@ class ManifestsTest(unittest.TestCase):
 
     def test_partitions_of_every_type_are_read_and_pruned(self) -> None:
         kinds = PARTITIONS | {"decimal(38,2)": (pa.decimal128(38, 2), [Decimal("-" + "9" * 26 + ".50"), Decimal("-0.01")], [None])}
+        with self.assertRaisesRegex(BadRequestError, "rounds the doubles"):
+            Listed({"id": "long", "kg": "double"}, ["kg"]).load()
+        del kinds["double"]
         for kind, (arrow, some, others) in kinds.items():
             with self.subTest(kind):
                 table = Listed({"id": "long", "the part": kind}, ["the part"])

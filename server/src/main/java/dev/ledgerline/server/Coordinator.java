@@ -14,6 +14,7 @@ import dev.ledgerline.server.http.HttpListener;
 import dev.ledgerline.server.http.Route;
 import dev.ledgerline.server.http.Site;
 import dev.ledgerline.server.iceberg.IcebergCatalog;
+import dev.ledgerline.server.iceberg.manifests.ManifestLoads;
 import dev.ledgerline.server.monitor.CommitRates;
 import dev.ledgerline.server.monitor.Monitor;
 import dev.ledgerline.server.monitor.Pages;
@@ -105,7 +106,12 @@ public final class Coordinator implements AutoCloseable {
                         standing.routes(),
                         new PeerRoutes(ledger, admission.peers(), admission.followers()).routes(),
                         new MemberRoutes(ledger, shares, admission).routes(),
-                        new IcebergCatalog(ledger, resources, admission).routes(),
+                        new IcebergCatalog(
+                                        ledger,
+                                        resources,
+                                        admission,
+                                        own(new ManifestLoads(ledger, resources, admission)))
+                                .routes(),
                         monitor.routes(),
                         Pages.routes())
                 .flatMap(List::stream)

@@ -1,5 +1,10 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.schema.CharPadding;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.server.http.Exchange;
 
 /** What a load tells of a client that plans for itself. That decides which files it must be kept from. */
@@ -13,7 +18,19 @@ public enum Client {
     /** May go by position, as Flink does, or by today's names, as ClickHouse does. */
     ANY;
 
-    public static Client of(Exchange exchange) {
+    /** Refuses a table that the client would misread even with the right files. */
+    public void requireReadable(TableDefinition table) {
+        CharPadding.requireRemoved(table);
+        for (Field column : table.partitionColumns()) {
+            if (this == PYICEBERG && column.type() == DataType.Primitive.DOUBLE) {
+                throw LedgerlineException.badRequest(
+                        "PyIceberg rounds the doubles in manifests to 32 bits, and would leave out partitions of '"
+                                + column.name() + "'. Use this catalog without warehouse=manifests.");
+            }
+        }
+    }
+
+    static Client of(Exchange exchange) {
         if (Reader.isPyIceberg(exchange)) {
             return PYICEBERG;
         }

@@ -47,8 +47,9 @@ public final class IcebergCatalog {
     private final Appends appends;
     private final List<Route> routes = new ArrayList<>();
     private final List<String> endpoints = new ArrayList<>();
+    private final List<String> manifestEndpoints = new ArrayList<>();
 
-    public IcebergCatalog(Ledger ledger, Resources resources, Admission lanes) {
+    public IcebergCatalog(Ledger ledger, Resources resources, Admission lanes, ManifestWarehouse warehouse) {
         this.ledger = ledger;
         this.lanes = lanes;
         this.cache = resources.cache();
@@ -74,6 +75,19 @@ public final class IcebergCatalog {
         add("icebergCreateTable", "POST", TABLES, IcebergCatalog::refuseWrite);
         add("icebergDropTable", "DELETE", TABLE + "?purgeRequested", IcebergCatalog::refuseWrite);
         add("icebergRenameTable", "POST", "/tables/rename", IcebergCatalog::refuseWrite);
+        // This warehouse has no route that writes.
+        ManifestRoute manifests = new ManifestRoute(warehouse, lanes.tasks());
+        addToManifests("ListNamespaces", "GET", NAMESPACES + "?parent&" + paging, namespaces::list);
+        addToManifests("LoadNamespace", "GET", NAMESPACES + "/{namespace}", namespaces::load);
+        addToManifests("ListTables", "GET", TABLES + "?" + paging, namespaces::listTables);
+        addToManifests("TableExists", "HEAD", TABLE, this::tableExists);
+        addToManifests("LoadTable", "GET", TABLE + "?snapshots&referenced-by", exchange -> {
+            TableName name = TableName.parse(exchange.table());
+            exchange.runIn(lanes.tasks(), () -> {
+                TableName.requireOneMeaning(ledger, exchange);
+                manifests.load(exchange, name);
+            });
+        });
     }
 
     public List<Route> routes() {
@@ -93,18 +107,34 @@ public final class IcebergCatalog {
     }
 
     private void add(String name, String method, String pathAndQuery, Role role, Consumer<Exchange> action) {
-        Route route = Route.of(name, method + " " + ROOT + "/v1" + pathAndQuery, role, action);
+        endpoints.add(route(name, method, "", pathAndQuery, role, action));
+    }
+
+    private void addToManifests(String name, String method, String pathAndQuery, Consumer<Exchange> action) {
+        manifestEndpoints.add(route(
+                "icebergManifests" + name, method, "/" + ManifestWarehouse.NAME, pathAndQuery, Role.READ, action));
+    }
+
+    /** Adds it, and returns it as clients are told of it. */
+    private String route(
+            String name, String method, String prefix, String pathAndQuery, Role role, Consumer<Exchange> action) {
+        Route route = Route.of(name, method + " " + ROOT + "/v1" + prefix + pathAndQuery, role, action);
         routes.add(method.equals("GET") && !pathAndQuery.startsWith(TABLE) ? route.forAnyTable() : route);
-        endpoints.add(method + " /v1/{prefix}" + pathAndQuery.split("\\?", 2)[0]);
+        return method + " /v1/{prefix}" + pathAndQuery.split("\\?", 2)[0];
     }
 
     /** A reader of footers holds less than a small write does, so a small heap has no more of them. */
-    private static WaitingThreads footerReaders(Admission lanes) {
+    public static WaitingThreads footerReaders(Admission lanes) {
         return new WaitingThreads(
                 Platform.system(), Math.min(FOOTER_READERS, lanes.commits().places()));
     }
 
     private void config(Exchange exchange) {
+        if (ManifestWarehouse.NAME.equals(exchange.query().optionalText("warehouse"))) {
+            Map<String, String> prefix = Map.of("prefix", ManifestWarehouse.NAME);
+            exchange.sendJson(200, Map.of("defaults", Map.of(), "overrides", prefix, "endpoints", manifestEndpoints));
+            return;
+        }
         Map<String, String> defaults = Map.of("snapshot-loading-mode", "refs");
         // PyIceberg would otherwise look for manifests. 0.11 reads the first name, and 0.12 the second.
         Map<String, String> overrides = Map.of("rest-scan-planning-enabled", "true", "scan-planning-mode", "server");

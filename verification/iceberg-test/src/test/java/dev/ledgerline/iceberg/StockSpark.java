@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.At;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.rows.Rows;
+import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.server.Coordinator;
 import dev.ledgerline.server.CoordinatorConfig;
@@ -44,6 +45,43 @@ abstract class StockSpark {
             IF(id % 4 = 0, null, named_struct('width', int(id), 'inner', named_struct('label', 'L' || id))) AS box,
             array(array('a', null), array(), null)[id % 3] AS tags,
             IF(id % 5 = 0, null, map('k', array(named_struct('n', id)))) AS extras""";
+
+    /** Each selects some of the first 60 rows, and not all. */
+    static final List<String> FILTERS = List.of(
+            "id BETWEEN 18 AND 22",
+            "id IN (1, 59) OR NOT ok",
+            "tiny < 0 AND small IS NOT NULL",
+            "whole NOT IN (5, 0)",
+            "big = 9007199254740993",
+            "ratio = CAST(0.1 AS FLOAT)",
+            "kg >= 2.5",
+            "kg = CAST('-inf' AS DOUBLE)",
+            "odd = CAST('NaN' AS DOUBLE)",
+            "kg IN (CAST('-inf' AS DOUBLE), 2.5)",
+            "odd <> 1",
+            "fee = 1.5",
+            "wide < 0",
+            "seen > TIMESTAMP '2026-12-01 08:00:00'",
+            "clock >= '9999-12-31 23:59:59.999999'",
+            "day = DATE '1969-12-31'",
+            "day <> DATE '2026-12-01'",
+            "day IS DISTINCT FROM DATE '2026-12-01'",
+            "NOT (day < DATE '2026-12-02')",
+            "day IS NULL OR region = 'a/b'",
+            "day < DATE '2026-12-01' OR region = 'a/b'",
+            "day <> DATE '2026-12-01' OR region = 'a/b'",
+            "region NOT LIKE 'k%' OR day = DATE '2026-12-01'",
+            "region LIKE '北京%' OR id = 6",
+            "year(day) = 1969",
+            "region IN ('50%25', '北京😀')",
+            "region NOT IN ('a/b', 'k=v w')",
+            "region LIKE 'pppppppppppppppppppppppppppppppppppp%'",
+            "region NOT LIKE 'k%'",
+            "region LIKE '%v%'",
+            "box.width > 50",
+            "box.inner.label = 'L7'",
+            "box IS NULL",
+            "tags IS NULL");
 
     static Path folder;
     static Coordinator coordinator;
@@ -95,6 +133,14 @@ abstract class StockSpark {
                     .findFirst()
                     .orElseThrow();
         }
+    }
+
+    static Path batch(int from, int to) throws IOException {
+        return parquet("SELECT " + COLUMNS + " FROM range(" + from + ", " + to + ", 1, 1)");
+    }
+
+    static void append(String table, Path file, String... partitionBy) {
+        rows.append(table, List.of(file), AppendOptions.DEFAULTS.withPartitionBy(List.of(partitionBy)));
     }
 
     static List<String> same(String sql) {

@@ -52,6 +52,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spark with Iceberg's runtime gives the same results as {@code ledgerline query}. */
@@ -84,43 +85,7 @@ class StockSparkTest extends StockSpark {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "id BETWEEN 18 AND 22",
-                "id IN (1, 59) OR NOT ok",
-                "tiny < 0 AND small IS NOT NULL",
-                "whole NOT IN (5, 0)",
-                "big = 9007199254740993",
-                "ratio = CAST(0.1 AS FLOAT)",
-                "kg >= 2.5",
-                "kg = CAST('-inf' AS DOUBLE)",
-                "odd = CAST('NaN' AS DOUBLE)",
-                "kg IN (CAST('-inf' AS DOUBLE), 2.5)",
-                "odd <> 1",
-                "fee = 1.5",
-                "wide < 0",
-                "seen > TIMESTAMP '2026-12-01 08:00:00'",
-                "clock >= '9999-12-31 23:59:59.999999'",
-                "day = DATE '1969-12-31'",
-                "day <> DATE '2026-12-01'",
-                "day IS DISTINCT FROM DATE '2026-12-01'",
-                "NOT (day < DATE '2026-12-02')",
-                "day IS NULL OR region = 'a/b'",
-                "day < DATE '2026-12-01' OR region = 'a/b'",
-                "day <> DATE '2026-12-01' OR region = 'a/b'",
-                "region NOT LIKE 'k%' OR day = DATE '2026-12-01'",
-                "region LIKE '北京%' OR id = 6",
-                "year(day) = 1969",
-                "region IN ('50%25', '北京😀')",
-                "region NOT IN ('a/b', 'k=v w')",
-                "region LIKE 'pppppppppppppppppppppppppppppppppppp%'",
-                "region NOT LIKE 'k%'",
-                "region LIKE '%v%'",
-                "box.width > 50",
-                "box.inner.label = 'L7'",
-                "box IS NULL",
-                "tags IS NULL"
-            })
+    @FieldSource("FILTERS")
     void filtersSelectTheSameRows(String where) {
         assertThat(same("SELECT id FROM shipments WHERE " + where)).isNotEmpty().hasSizeLessThan(60);
         same("SELECT count(*) FROM shipments WHERE " + where);
@@ -913,13 +878,5 @@ class StockSparkTest extends StockSpark {
                 TableDefinition.of(
                         columns, Stream.of(names).filter("day"::equals).toList()));
         return client.table(table);
-    }
-
-    private static Path batch(int from, int to) throws IOException {
-        return parquet("SELECT " + COLUMNS + " FROM range(" + from + ", " + to + ", 1, 1)");
-    }
-
-    private static void append(String table, Path file, String... partitionBy) {
-        rows.append(table, List.of(file), AppendOptions.DEFAULTS.withPartitionBy(List.of(partitionBy)));
     }
 }

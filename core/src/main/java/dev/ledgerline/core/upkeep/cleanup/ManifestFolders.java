@@ -26,7 +26,15 @@ import java.util.regex.Pattern;
  */
 public final class ManifestFolders {
     private static final String ROOT = Placement.METADATA + "/" + Storage.ICEBERG_FOLDER + "manifests/";
-    private static final String MARKERS = ROOT + "open/";
+
+    /** Engines are given this as the table's location. One that empties it takes the markers too, and so is noticed. */
+    private static final String SHOWN = ROOT + "shown";
+
+    private static final String MARKERS = SHOWN + "/open/";
+
+    /** ClickHouse finds a metadata file only under the location, and only if its name begins with a small number. */
+    private static final String METADATA = SHOWN + "/loads/1-";
+
     private static final String FILES = ROOT + "files/";
     private static final String POINTERS = ROOT + "lagging/";
     private static final Pattern GENERATION = Pattern.compile("([0-9a-f]{12})-([0-9a-f]{16})(\\.[^/]*)?$");
@@ -68,15 +76,23 @@ public final class ManifestFolders {
         return folder.size(MARKERS + generation) >= 0;
     }
 
+    public String shownLocation() {
+        return folder.location() + "/" + SHOWN;
+    }
+
     /** @param ending unique in the generation */
     public String locationOf(Generation generation, String ending) {
-        return folder.location() + "/" + FILES + generation + "." + ending;
+        return folder.location() + "/" + nameOf(generation, ending);
     }
 
     /** Returns the file's location. */
     public String put(Generation generation, String ending, ByteBuffer content) {
-        folder.put(FILES + generation + "." + ending, content);
+        folder.put(nameOf(generation, ending), content);
         return locationOf(generation, ending);
+    }
+
+    private static String nameOf(Generation generation, String ending) {
+        return (ending.endsWith(".json") ? METADATA : FILES) + generation + "." + ending;
     }
 
     /** Stores what other processes can find by the start of {@code key}. */
@@ -103,7 +119,7 @@ public final class ManifestFolders {
         Predicate<Generation> isExpired = generation -> generation.expiryMillis < nowMillis;
         // Most tables have none, and then cost one request.
         if (!folder.list(ROOT, "", 1).isEmpty()) {
-            List.of(MARKERS, POINTERS, FILES).forEach(prefix -> delete(prefix, isExpired));
+            List.of(MARKERS, POINTERS, METADATA, FILES).forEach(prefix -> delete(prefix, isExpired));
         }
     }
 
@@ -117,8 +133,7 @@ public final class ManifestFolders {
     public void deleteClosed() {
         Map<Generation, Boolean> open = new HashMap<>();
         Predicate<Generation> isClosed = generation -> !open.computeIfAbsent(generation, this::isOpen);
-        delete(POINTERS, isClosed);
-        delete(FILES, isClosed);
+        List.of(POINTERS, METADATA, FILES).forEach(prefix -> delete(prefix, isClosed));
     }
 
     private void delete(String prefix, Predicate<Generation> goes) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.server.iceberg.IcebergSchema;
@@ -17,7 +18,7 @@ import java.util.function.ToLongFunction;
  * Describes one version as a table with one readable snapshot, whose id is the version.
  *
  * <p>An engine's maintenance deletes what lies under the table's location and is in no snapshot, and some engines ignore
- * {@code gc.enabled}. Two things stop that, each by itself: the location holds nothing, and the snapshot has a parent whose
+ * {@code gc.enabled}. Two things stop that, each by itself: the location holds nothing but copies of this metadata, and the snapshot has a parent whose
  * manifest list does not exist. That parent also stops whatever would read the table's changes from its snapshots.
  */
 final class LoadReply {
@@ -40,14 +41,14 @@ final class LoadReply {
         return reply.toString().getBytes(UTF_8);
     }
 
-    static String metadata(TableInfo table, String listLocation, List<Manifest> manifests) {
+    static String metadata(TableInfo table, String location, String listLocation, List<Manifest> manifests) {
         IcebergSchema schema = new IcebergSchema(table.definition());
         long timeMillis = table.time().toEpochMilli();
         ObjectNode metadata = JsonNodeFactory.instance
                 .objectNode()
                 .put("format-version", 2)
                 .put("table-uuid", IcebergSchema.uuidOf(table))
-                .put("location", absent(table, "table"))
+                .put("location", location)
                 .put("last-sequence-number", table.version() + Manifest.SEQUENCE_NUMBER)
                 .put("last-updated-ms", timeMillis)
                 .put("last-column-id", schema.lastColumnId())
@@ -70,6 +71,10 @@ final class LoadReply {
                 .put("write.metadata.metrics.default", "counts")
                 .put("write.data.path", NOWHERE + "data")
                 .put("write.metadata.path", NOWHERE + "metadata");
+        String comment = table.properties().get(Comments.KEY);
+        if (comment != null) {
+            metadata.withObjectProperty("properties").put("comment", comment);
+        }
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", table.version());
         ArrayNode snapshots = metadata.putArray("snapshots");
         String noHistory = absent(table, "ledgerline-shows-no-history-and-allows-no-maintenance.avro");

@@ -69,6 +69,7 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
     }
 
     private CompletableFuture<Publication> answer(Load load, Table table, TableInfo version) {
+        load.client.requireReadable(version.definition());
         boolean isLarge = version.liveFiles() > MOST_FRESH_FILES;
         boolean mayLag = !StoredPublications.lagOf(
                         load.at.isNewest() || !isLarge ? version : table.describe(At.newest()))

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Cache;
@@ -70,7 +69,6 @@ final class Publisher {
 
     /** @param servedFor how long from now loads may be answered with it */
     Publication publish(Table table, TableInfo version, Client client, Duration servedFor) {
-        CharPadding.requireRemoved(version.definition());
         ManifestFolders folders = foldersOf(version);
         GenerationKey key = new GenerationKey(version.location(), version.id());
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -121,7 +119,8 @@ final class Publisher {
                                     shelf, version, view, client, isLarge ? LARGE_PIECES_AT_ONCE : PIECES_AT_ONCE));
             String list = Shelf.newEnding("list.avro");
             String file = Shelf.newEnding("metadata.json");
-            String metadata = LoadReply.metadata(version, shelf.locationOf(list), manifests);
+            String metadata =
+                    LoadReply.metadata(version, shelf.folders().shownLocation(), shelf.locationOf(list), manifests);
             List<Runnable> writes = List.of(
                     () -> shelf.put(list, Manifest.listOf(manifests)), () -> shelf.put(file, metadata.getBytes(UTF_8)));
             resources.cores().forEachBlocking(writes, writes.size(), Runnable::run);
