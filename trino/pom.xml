@@ -43,6 +43,14 @@
             <type>pom</type>
             <scope>import</scope>
           </dependency>
+          <!-- Or the tests' Iceberg connector would bring other releases of some of these into the plugin. -->
+          <dependency>
+            <groupId>software.amazon.awssdk</groupId>
+            <artifactId>bom</artifactId>
+            <version>${aws.version}</version>
+            <type>pom</type>
+            <scope>import</scope>
+          </dependency>
         </dependencies>
       </dependencyManagement>
 
@@ -103,13 +111,41 @@
           <version>${trino.version}</version>
           <scope>test</scope>
         </dependency>
-        <!-- Trino's own Iceberg connector, without the other clouds and catalogs. -->
+        <!-- Trino's own Iceberg connector, without the other clouds and catalogs, and with the plugin's HTTP client. -->
         <dependency>
           <groupId>io.trino</groupId>
           <artifactId>trino-iceberg</artifactId>
           <version>${trino.version}</version>
           <scope>test</scope>
           <exclusions>
+            <exclusion>
+              <groupId>org.apache.httpcomponents.client5</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.alluxio</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>io.grpc</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>com.azure</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>com.google.cloud</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>com.google.cloud.gcs.analytics</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.postgresql</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
             <exclusion>
               <groupId>io.trino</groupId>
               <artifactId>trino-filesystem-azure</artifactId>

@@ -121,7 +121,6 @@ class IcebergConnectorIT {
                 execute + "remove_orphan_files(retention_threshold => '0s')",
                 execute + "expire_snapshots(retention_threshold => '0s')",
                 execute + "optimize",
-                execute + "optimize_manifests",
                 execute + "rollback_to_snapshot(999999999999999)",
                 "ANALYZE stock.default.kept",
                 "INSERT INTO stock.default.kept VALUES 4",

@@ -5,6 +5,7 @@ import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.server.http.Exchange;
 
 /** What a load tells of a client that plans for itself. That decides which files it must be kept from. */
@@ -28,6 +29,11 @@ public enum Client {
                                 + column.name() + "'. Use this catalog without warehouse=manifests.");
             }
         }
+    }
+
+    /** Trino needs a scheme. PyIceberg and Polars need none, and with one take some characters for a URL's. */
+    public String spell(String location) {
+        return this == PYICEBERG || Stores.isRemote(location) ? location : "file://" + location;
     }
 
     static Client of(Exchange exchange) {

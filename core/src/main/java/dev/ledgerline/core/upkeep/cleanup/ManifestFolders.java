@@ -80,15 +80,18 @@ public final class ManifestFolders {
         return folder.location() + "/" + SHOWN;
     }
 
+    /** A location under which no file is ever stored. */
+    public String absent(String name) {
+        return folder.location() + "/" + ROOT + "absent/" + name;
+    }
+
     /** @param ending unique in the generation */
     public String locationOf(Generation generation, String ending) {
         return folder.location() + "/" + nameOf(generation, ending);
     }
 
-    /** Returns the file's location. */
-    public String put(Generation generation, String ending, ByteBuffer content) {
+    public void put(Generation generation, String ending, ByteBuffer content) {
         folder.put(nameOf(generation, ending), content);
-        return locationOf(generation, ending);
     }
 
     private static String nameOf(Generation generation, String ending) {

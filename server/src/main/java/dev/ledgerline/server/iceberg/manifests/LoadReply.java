@@ -8,8 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Comments;
-import dev.ledgerline.core.catalog.Placement;
-import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.server.iceberg.IcebergSchema;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -30,25 +28,20 @@ final class LoadReply {
 
     private LoadReply() {}
 
-    /** A location under which no file is ever stored. */
-    static String absent(TableInfo table, String name) {
-        return table.location() + "/" + Placement.METADATA + "/" + Storage.ICEBERG_FOLDER + "absent/" + name;
-    }
-
     static byte[] of(String metadataLocation, String metadata) {
         ObjectNode reply = JsonNodeFactory.instance.objectNode().put("metadata-location", metadataLocation);
         reply.putRawValue("metadata", new RawValue(metadata)).putObject("config");
         return reply.toString().getBytes(UTF_8);
     }
 
-    static String metadata(TableInfo table, String location, String listLocation, List<Manifest> manifests) {
+    static String metadata(TableInfo table, Shelf shelf, String listLocation, List<Manifest> manifests) {
         IcebergSchema schema = new IcebergSchema(table.definition());
         long timeMillis = table.time().toEpochMilli();
         ObjectNode metadata = JsonNodeFactory.instance
                 .objectNode()
                 .put("format-version", 2)
                 .put("table-uuid", IcebergSchema.uuidOf(table))
-                .put("location", location)
+                .put("location", shelf.shownLocation())
                 .put("last-sequence-number", table.version() + Manifest.SEQUENCE_NUMBER)
                 .put("last-updated-ms", timeMillis)
                 .put("last-column-id", schema.lastColumnId())
@@ -77,7 +70,7 @@ final class LoadReply {
         }
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", table.version());
         ArrayNode snapshots = metadata.putArray("snapshots");
-        String noHistory = absent(table, "ledgerline-shows-no-history-and-allows-no-maintenance.avro");
+        String noHistory = shelf.absent("ledgerline-shows-no-history-and-allows-no-maintenance.avro");
         snapshot(snapshots, HISTORY_ID, 0, 0, noHistory)
                 .put("schema-id", schema.id())
                 .putObject("summary")

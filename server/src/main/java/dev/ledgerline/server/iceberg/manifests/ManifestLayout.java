@@ -16,7 +16,10 @@ import org.apache.avro.Schema;
  * @param header a manifest's metadata, but for its content
  */
 record ManifestLayout(
-        Schema entry, Map<String, String> header, List<DataType> partitionTypes, List<Statistics.Column> statistics) {
+        Schema entry,
+        Map<String, String> header,
+        List<Statistics.Column> partitionColumns,
+        List<Statistics.Column> statistics) {
     static final int SPEC_ID = 0;
 
     private static final String ENTRY = """
@@ -60,7 +63,15 @@ record ManifestLayout(
                 "schema-id", Integer.toString(schema.id()),
                 "partition-spec", spec.toString(),
                 "partition-spec-id", Integer.toString(SPEC_ID));
-        return new ManifestLayout(new Schema.Parser().parse(entry), header, types, Statistics.shownFor(table, files));
+        return new ManifestLayout(
+                new Schema.Parser().parse(entry),
+                header,
+                Statistics.partitionsOf(table),
+                Statistics.shownFor(table, files));
+    }
+
+    List<DataType> partitionTypes() {
+        return partitionColumns.stream().map(Statistics.Column::type).toList();
     }
 
     private static String map(String name, int id, int keyId, String valueType) {

@@ -19,7 +19,6 @@ import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders.Generation;
 import dev.ledgerline.core.write.commit.KeySearch;
 import dev.ledgerline.parquet.PositionDeletes;
-import dev.ledgerline.server.iceberg.Client;
 import dev.ledgerline.server.iceberg.FileValues;
 import dev.ledgerline.server.iceberg.Misreadings;
 import dev.ledgerline.server.iceberg.manifests.ManifestWriter.Listed;
@@ -34,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * client may misread is listed under a name that does not exist and that says why, so just the scans that need it fail.
  * Thread-safe.
  */
-record PieceWriter(
-        Means means, Shelf shelf, TableInfo table, ImportedFiles imported, ManifestLayout layout, Client client) {
+record PieceWriter(Means means, Shelf shelf, TableInfo table, ImportedFiles imported, ManifestLayout layout) {
     /** What one piece holds at most: decoded statistics, and a manifest with its copies. */
     private static final long PIECE_BYTES = 6 << 20;
 
@@ -72,7 +70,8 @@ record PieceWriter(
         Turns.leave();
         means.places.acquireUninterruptibly();
         try {
-            Misreadings misreadings = new Misreadings(means.resources, means.waiters, table, imported, client, files);
+            Misreadings misreadings =
+                    new Misreadings(means.resources, means.waiters, table, imported, shelf.client(), files);
             List<Manifest> manifests = new ArrayList<>();
             List<Vectored> vectored = new ArrayList<>();
             try (Reservation unused = reserve(PIECE_BYTES)) {
@@ -88,7 +87,7 @@ record PieceWriter(
     private void writeData(
             List<Selection> files, Misreadings misreadings, List<Manifest> manifests, List<Vectored> vectored) {
         FileValues values = new FileValues(layout.partitionTypes());
-        Statistics statistics = new Statistics(layout.statistics());
+        Statistics statistics = new Statistics(layout);
         ManifestWriter writer = null;
         int written = 0;
         for (Selection some : files) {
@@ -112,7 +111,7 @@ record PieceWriter(
                         new Listed(location, rows, entry.size()),
                         values,
                         index,
-                        out -> statistics.write(run, row, rows, out));
+                        out -> statistics.write(run, row, rows, values, out));
             }
         }
         finish(writer, manifests);
@@ -126,11 +125,10 @@ record PieceWriter(
             problem = "has a character in its name at which clients of S3 cut the name short";
         }
         if (problem == null) {
-            return folder.endsWith("/") ? folder + path : folder + "/" + path;
+            return shelf.client().spell(folder.endsWith("/") ? folder + path : folder + "/" + path);
         }
         String reason = problem.replaceAll("[^A-Za-z0-9_]+", "-");
-        return LoadReply.absent(
-                table,
+        return shelf.absent(
                 "refused-since-it-" + reason.substring(0, Math.min(reason.length(), LONGEST_REASON)) + "/" + path);
     }
 

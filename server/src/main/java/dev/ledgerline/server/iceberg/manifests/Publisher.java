@@ -72,10 +72,10 @@ final class Publisher {
         ManifestFolders folders = foldersOf(version);
         GenerationKey key = new GenerationKey(version.location(), version.id());
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            Shelf shelf = new Shelf(folders, generationFor(table, key, folders, servedFor));
+            Shelf shelf = new Shelf(folders, generationFor(table, key, folders, servedFor), client);
             Publication publication = cache.get(
                     new PublicationKey(shelf.generation(), version.version(), client),
-                    () -> table.reading(At.version(version.version()), view -> write(shelf, version, view, client)),
+                    () -> table.reading(At.version(version.version()), view -> write(shelf, version, view)),
                     made -> made.reply.length);
             if (folders.isOpen(shelf.generation())) {
                 return publication;
@@ -101,7 +101,7 @@ final class Publisher {
         return opened;
     }
 
-    private Publication write(Shelf shelf, TableInfo version, View view, Client client) {
+    private Publication write(Shelf shelf, TableInfo version, View view) {
         boolean isLarge = version.liveFiles() > ManifestLoads.MOST_FRESH_FILES;
         long rows = view.files().stream().mapToLong(run -> run.run().rows()).sum();
         long listBytes = rows / Piece.ROWS * BYTES_PER_PIECE;
@@ -115,12 +115,10 @@ final class Publisher {
                     .cores()
                     .inTurn(
                             isLarge ? Effort.bulk() : Effort.costly(),
-                            () -> manifestsOf(
-                                    shelf, version, view, client, isLarge ? LARGE_PIECES_AT_ONCE : PIECES_AT_ONCE));
+                            () -> manifestsOf(shelf, version, view, isLarge ? LARGE_PIECES_AT_ONCE : PIECES_AT_ONCE));
             String list = Shelf.newEnding("list.avro");
             String file = Shelf.newEnding("metadata.json");
-            String metadata =
-                    LoadReply.metadata(version, shelf.folders().shownLocation(), shelf.locationOf(list), manifests);
+            String metadata = LoadReply.metadata(version, shelf, shelf.locationOf(list), manifests);
             List<Runnable> writes = List.of(
                     () -> shelf.put(list, Manifest.listOf(manifests)), () -> shelf.put(file, metadata.getBytes(UTF_8)));
             resources.cores().forEachBlocking(writes, writes.size(), Runnable::run);
@@ -129,15 +127,15 @@ final class Publisher {
         }
     }
 
-    private List<Manifest> manifestsOf(Shelf shelf, TableInfo version, View view, Client client, int atOnce) {
+    private List<Manifest> manifestsOf(Shelf shelf, TableInfo version, View view, int atOnce) {
         ManifestLayout layout = ManifestLayout.of(version.definition(), version.liveFiles());
-        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout, client);
+        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout);
         String shape = KeySearch.hash(List.of(
                         layout.header(),
                         layout.statistics(),
                         new IcebergSchema(version.definition()).nameMapping(),
                         view.imported().hasNoSpares(),
-                        client)
+                        shelf.client())
                 .toString());
         List<Piece> pieces = Piece.of(view.files());
         List<List<Manifest>> written = new ArrayList<>(Collections.nCopies(pieces.size(), List.of()));

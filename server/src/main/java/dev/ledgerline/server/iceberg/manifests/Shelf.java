@@ -3,11 +3,12 @@ package dev.ledgerline.server.iceberg.manifests;
 import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders.Generation;
+import dev.ledgerline.server.iceberg.Client;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 
-/** The generation in which this process stores one table's manifests for now. No name is used twice. Thread-safe. */
-record Shelf(ManifestFolders folders, Generation generation) {
+/** The generation in which this process stores one table's manifests for now, as one kind of client is told of it. No name is used twice. Thread-safe. */
+record Shelf(ManifestFolders folders, Generation generation, Client client) {
     /** Engines keep what they have read by its name. */
     static String newEnding(String kind) {
         return UUID.randomUUID() + "." + kind;
@@ -16,10 +17,19 @@ record Shelf(ManifestFolders folders, Generation generation) {
     /** Returns the location. */
     String put(String ending, byte[] content) {
         Turns.leave();
-        return folders.put(generation, ending, ByteBuffer.wrap(content));
+        folders.put(generation, ending, ByteBuffer.wrap(content));
+        return locationOf(ending);
     }
 
     String locationOf(String ending) {
-        return folders.locationOf(generation, ending);
+        return client.spell(folders.locationOf(generation, ending));
+    }
+
+    String shownLocation() {
+        return client.spell(folders.shownLocation());
+    }
+
+    String absent(String name) {
+        return client.spell(folders.absent(name));
     }
 }

@@ -1,6 +1,7 @@
 package dev.ledgerline.server.iceberg.manifests;
 
 import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -17,6 +18,7 @@ import dev.ledgerline.core.run.codec.DoubleVector;
 import dev.ledgerline.core.run.codec.Kind;
 import dev.ledgerline.core.run.codec.LongVector;
 import dev.ledgerline.core.run.codec.Vector;
+import dev.ledgerline.server.iceberg.FileValues;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the counts and bounds of files as a manifest's five maps. Not thread-safe. */
@@ -41,8 +44,14 @@ final class Statistics {
     private final BlockReader blocks = new BlockReader();
     private final RowBatch batch = new RowBatch();
     private final List<Decoded> columns = new ArrayList<>();
+    private final List<Column> partitionColumns;
     private final LongVector records = batch.longs(StreamId.NUM_RECORDS);
-    private final AvroMap[] maps = {new AvroMap(), new AvroMap(), new AvroMap(), new AvroMap(), new AvroMap()};
+    private final AvroMap valueCounts = new AvroMap();
+    private final AvroMap nullCounts = new AvroMap();
+    private final AvroMap nanCounts = new AvroMap();
+    private final AvroMap lowerBounds = new AvroMap();
+    private final AvroMap upperBounds = new AvroMap();
+    private final List<AvroMap> maps = List.of(valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
 
     private @Nullable Run run;
     private int firstRow;
@@ -53,8 +62,9 @@ final class Statistics {
 
     private record Decoded(int id, DataType type, Vector lows, Vector highs, LongVector nulls) {}
 
-    Statistics(List<Column> shown) {
-        for (Column column : shown) {
+    Statistics(ManifestLayout layout) {
+        partitionColumns = layout.partitionColumns();
+        for (Column column : layout.statistics()) {
             Kind kind = ValueCodec.of(column.type).kind();
             columns.add(new Decoded(
                     column.id,
@@ -69,46 +79,72 @@ final class Statistics {
     static List<Column> shownFor(TableDefinition table, long files) {
         Set<Leaf> chosen = new LinkedHashSet<>(table.keyLeaves());
         chosen.addAll(table.indexLeaves());
-        table.upkeep().clusterBy().forEach(column -> table.leaves().stream()
-                .filter(leaf -> leaf.path().equals(List.of(column.name())))
-                .forEach(chosen::add));
+        leavesOf(table, table.upkeep().clusterBy()).forEach(chosen::add);
         long affordable = MOST_CELLS / (2 * Long.highestOneBit(Math.max(1, files)));
         long count = Math.min(MOST_COLUMNS, Math.max(affordable, Math.max(FEWEST_COLUMNS, chosen.size())));
         chosen.addAll(table.leaves());
+        return columnsOf(
+                table,
+                chosen.stream()
+                        .filter(leaf -> leaf.type().isScalar()
+                                && !table.partitionBy().contains(leaf.path().get(0)))
+                        .limit(count)
+                        .sorted(Comparator.comparingInt(Leaf::ordinal)));
+    }
+
+    static List<Column> partitionsOf(TableDefinition table) {
+        return columnsOf(table, leavesOf(table, table.partitionColumns()));
+    }
+
+    private static Stream<Leaf> leavesOf(TableDefinition table, List<Field> columns) {
+        return columns.stream().flatMap(column -> table.leaves().stream()
+                .filter(leaf -> leaf.path().equals(List.of(column.name()))));
+    }
+
+    private static List<Column> columnsOf(TableDefinition table, Stream<Leaf> leaves) {
         Map<Integer, Integer> ids = table.nodes().stream()
                 .flatMap(FieldNode::all)
                 .filter(node -> node.statisticsKey() != FieldNode.NO_KEY)
                 .collect(Collectors.toMap(FieldNode::statisticsKey, FieldNode::id));
-        return chosen.stream()
-                .filter(leaf -> leaf.type().isScalar()
-                        && !table.partitionBy().contains(leaf.path().get(0)))
-                .limit(count)
-                .sorted(Comparator.comparingInt(Leaf::ordinal))
-                .map(leaf -> new Column(Objects.requireNonNull(ids.get(leaf.ordinal())), leaf.ordinal(), leaf.type()))
+        return leaves.map(leaf ->
+                        new Column(Objects.requireNonNull(ids.get(leaf.ordinal())), leaf.ordinal(), leaf.type()))
                 .toList();
     }
 
     /** Writes the counts of values, nulls and NaNs, and the lower and upper bounds. Rows should ascend. */
-    void write(Run of, int row, long recordCount, ByteSink out) {
+    void write(Run of, int row, long recordCount, FileValues values, ByteSink out) {
+        putPartitions(values, values.seek(of, row), recordCount);
         int index = seek(of, row);
         boolean isCountAsCommitted = records.isPresent(index) && records.get(index) == recordCount;
         for (Decoded column : columns) {
             if (isCountAsCommitted && column.nulls.isPresent(index)) {
-                maps[0].put(column.id, recordCount);
-                maps[1].put(column.id, column.nulls.get(index));
+                valueCounts.put(column.id, recordCount);
+                nullCounts.put(column.id, column.nulls.get(index));
             }
             if (column.highs instanceof DoubleVector highs) {
                 // Iceberg's bounds leave NaN out, and ours rule it out only by a maximum that is a number.
                 if (!highs.isPresent(index) || Double.isNaN(highs.get(index))) {
                     continue;
                 }
-                maps[2].put(column.id, 0);
+                nanCounts.put(column.id, 0);
             }
-            maps[3].putBound(column, column.lows, index, false);
-            maps[4].putBound(column, column.highs, index, true);
+            lowerBounds.putBound(column.id, column.type, column.lows, index, false);
+            upperBounds.putBound(column.id, column.type, column.highs, index, true);
         }
         for (AvroMap map : maps) {
             map.drainTo(out);
+        }
+    }
+
+    /** To Iceberg a null partition value is less than any other. Trino relies on these counts to leave such files out. */
+    private void putPartitions(FileValues values, int index, long recordCount) {
+        for (int i = 0; i < partitionColumns.size(); i++) {
+            Column column = partitionColumns.get(i);
+            Vector value = values.partitionValues(i);
+            valueCounts.put(column.id, recordCount);
+            nullCounts.put(column.id, value.isPresent(index) ? 0 : recordCount);
+            lowerBounds.putBound(column.id, column.type, value, index, false);
+            upperBounds.putBound(column.id, column.type, value, index, true);
         }
     }
 
@@ -140,10 +176,10 @@ final class Statistics {
             count++;
         }
 
-        void putBound(Decoded column, Vector bounds, int index, boolean isUpper) {
+        void putBound(int id, DataType type, Vector bounds, int index, boolean isUpper) {
             int before = pairs.size;
-            pairs.writeZigzag(column.id);
-            if (BinaryValues.writeBound(column.type, bounds, index, isUpper, pairs)) {
+            pairs.writeZigzag(id);
+            if (BinaryValues.writeBound(type, bounds, index, isUpper, pairs)) {
                 count++;
             } else {
                 pairs.size = before;

@@ -53,14 +53,13 @@ record StoredPublications(ManifestFolders folders, Table table, TableInfo newest
         if (publication.version() >= newest.version()) {
             return storedUntil - nowMillis;
         }
-        long next = publication.version() + 1;
-        List<CommitInfo> outdating = table.readableHistory(next + 1, 1);
-        return outdating.isEmpty() || outdating.get(0).version() != next
-                ? -1
-                : Math.min(
-                                storedUntil,
-                                outdating.get(0).time().plus(lagOf(newest)).toEpochMilli())
-                        - nowMillis;
+        // An erasure ends a version early.
+        List<CommitInfo> nextAndOwn = table.readableHistory(publication.version() + 2, 2);
+        if (nextAndOwn.size() < 2) {
+            return -1;
+        }
+        long lagEnds = nextAndOwn.get(0).time().plus(lagOf(newest)).toEpochMilli();
+        return Math.min(storedUntil, lagEnds) - nowMillis;
     }
 
     /** A copy of a table has the same id, and the original's pointers. */
