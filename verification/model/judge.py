@@ -79,7 +79,7 @@ class Judge:
     def _ask(self, name: str, read: Read, counts: bool = False) -> bool:
         """False if the reader could not be asked, or refused."""
         reader = self.readers[name]
-        if not all(map(reader.can_ask, read.where.terms)):
+        if not reader.can_read(read):
             return False
         try:
             fault = self._miscount(reader, read) if counts else self._misread(reader, read)

@@ -42,12 +42,17 @@ def judge_for(site: Site, spark: Shell | None, trino: Shell | None) -> Judge:
         {"changes": feeds.of_command(site), "python-feed": feeds.of_package(client)},
     )
     judge.readers["snapshots"] = readers.PyIcebergBySnapshot(site.url)
+    judge.readers["manifests"] = readers.PyIcebergByManifests(site.url)
     if spark:
         judge.readers |= {"spark": readers.Spark(spark), "delta-spark": readers.DeltaOnSpark(spark, site)}
         judge.feeds["spark-feed"] = feeds.of_spark(readers.Spark(spark))
     if trino:
         trino.ask(f"""CREATE CATALOG ledger USING ledgerline WITH ("ledgerline.coordinator" = '{site.url}')""")
-        judge.readers["trino"] = readers.Trino(trino)
+        trino.ask(f"""CREATE CATALOG stock USING iceberg WITH (
+            "iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = '{site.url}/iceberg',
+            "iceberg.rest-catalog.warehouse" = 'manifests', "fs.local.enabled" = 'true', "local.location" = '/',
+            "iceberg.rest-catalog.http-headers" = 'Ledgerline-Name-Mapping: true')""")
+        judge.readers |= {"trino": readers.Trino(trino), "stock-trino": readers.StockTrino(trino)}
     if python := os.environ.get("DELTA_RS_PYTHON"):
         shell = Shell(site, "delta", [python, "-B", str(Path(__file__).with_name("delta_shell.py"))])
         judge.readers |= {"delta-rs": readers.DeltaRs(site, shell), "polars": readers.Polars(site, shell)}

@@ -53,6 +53,9 @@ class Reader(ABC):
     def count(self, read: Read) -> int:
         return len(self.rows(read))
 
+    def can_read(self, read: Read) -> bool:
+        return all(map(self.can_ask, read.where.terms))
+
     def can_ask(self, term: Term) -> bool:
         """False if the reader gets this term wrong, or fails on it, in its own format too."""
         return True
@@ -137,9 +140,23 @@ class Trino(IeeeReader):
         return not term.has_nan() and not (term.column.kind == "float" and term.equates(0, math.inf, -math.inf))
 
     def _select(self, what: str, read: Read) -> str:
+        return self.shell.ask(f"SELECT {what} FROM {self.source(read)} WHERE {read.where.sql('trino')}").strip()
+
+    def source(self, read: Read) -> str:
         schema, _, name = read.table.name.rpartition(".")
-        source = f'ledger."{schema or "default"}".{name} {_as_of("FOR", read)}'
-        return self.shell.ask(f"SELECT {what} FROM {source} WHERE {read.where.sql('trino')}").strip()
+        return f'ledger."{schema or "default"}".{name} {_as_of("FOR", read)}'
+
+
+class StockTrino(Trino):
+    """Its Iceberg connector, on real manifests."""
+
+    def source(self, read: Read) -> str:
+        schema = read.table.name.rpartition(".")[0]
+        return f'stock."{schema or "default"}"."{_named(read, "~").removeprefix(schema + ".")}"'
+
+
+def _named(read: Read, mark: str) -> str:
+    return read.table.name + ("" if read.is_newest else f"{mark}{read.tag or read.version}")
 
 
 def _as_of(lead: str, read: Read) -> str:
@@ -157,7 +174,7 @@ class PyIceberg(IeeeReader):
         return flat(read.names, self.scan(read, where).to_arrow().to_pylist())
 
     def scan(self, read: Read, where: Any) -> Any:
-        return self.load(read.table.name + ("" if read.is_newest else f"@{read.tag or read.version}")).scan(where)
+        return self.load(_named(read, "@")).scan(where)
 
     def load(self, name: str) -> Any:
         return load_catalog("ledger", uri=self.url + "/iceberg").load_table(name if "." in name else ("default", name))
@@ -187,6 +204,24 @@ class PyIceberg(IeeeReader):
             "IS NOT NULL": iceberg.NotNull,
         }
         return kinds[term.test](term.column.name, *([term.values] if "IN" in term.test else term.values))
+
+
+class PyIcebergByManifests(PyIceberg):
+    refusals = {}
+
+    def can_read(self, read: Read) -> bool:
+        """Its lists tell the zeros apart, and it converts a number to a file's narrower type."""
+        narrow = {c.serial: c.kind for state in reversed(read.table.versions.values()) for c in state.columns}
+        is_widened = any(narrow[term.column.serial] != term.column.kind for term in read.where.terms)
+        may_be_widened = "widen" in read.table.changes and min(read.table.versions) > 0
+        return (
+            super().can_read(read)
+            and not any(term.equates(0) for term in read.where.terms)
+            and not (is_widened or (may_be_widened and bool(read.where.terms)))
+        )
+
+    def load(self, name: str) -> Any:
+        return load_catalog("ledger", uri=self.url + "/iceberg", warehouse="manifests").load_table(("default", name))
 
 
 class PyIcebergBySnapshot(PyIceberg):

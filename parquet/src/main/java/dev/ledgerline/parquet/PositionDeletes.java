@@ -48,7 +48,7 @@ public final class PositionDeletes {
         this.count = count;
     }
 
-    /** @param rows at least one */
+    /** There is at least one row. */
     public static byte[] of(String dataFile, RoaringBitmap rows) {
         try {
             return new PositionDeletes(rows.getCardinality()).write(dataFile.getBytes(UTF_8), rows);

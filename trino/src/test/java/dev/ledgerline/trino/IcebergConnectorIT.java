@@ -49,7 +49,8 @@ class IcebergConnectorIT {
         product.environment().putAll(Map.of("LEDGERLINE_COORDINATOR", writers, "LEDGERLINE_TOKEN", ADMIN));
         Map<String, String> catalog = new HashMap<>(Map.of(
                 "iceberg.catalog.type", "rest",
-                "iceberg.rest-catalog.uri", product.coordinator(location, tokens).url() + "/iceberg",
+                "iceberg.rest-catalog.uri",
+                        product.coordinator(location, tokens).url() + "/iceberg",
                 "iceberg.rest-catalog.warehouse", "manifests",
                 "iceberg.rest-catalog.security", "OAUTH2",
                 "iceberg.rest-catalog.oauth2.token", READER,
@@ -75,20 +76,37 @@ class IcebergConnectorIT {
 
     @Test
     void queriesAreFreshAndLeaveDeletedRowsOut() throws IOException {
-        product.output("create", "sales.orders", "--schema=id long, region string", "--partition-by=region", "--deletion-vectors");
-        append("sales.orders", "id,region\n" + IntStream.range(0, 90).mapToObj(id -> id + "," + List.of("a/b", "50%", "").get(id % 3)).collect(Collectors.joining("\n")));
-        assertThat(cluster.rows("SELECT count(*), count(region) FROM stock.sales.orders")).containsExactly("[90, 60]");
+        product.output(
+                "create",
+                "sales.orders",
+                "--schema=id long, region string",
+                "--partition-by=region",
+                "--deletion-vectors");
+        append(
+                "sales.orders",
+                "id,region\n"
+                        + IntStream.range(0, 90)
+                                .mapToObj(id ->
+                                        id + "," + List.of("a/b", "50%", "").get(id % 3))
+                                .collect(Collectors.joining("\n")));
+        assertThat(cluster.rows("SELECT count(*), count(region) FROM stock.sales.orders"))
+                .containsExactly("[90, 60]");
 
         product.output("delete", "sales.orders", "--where=id < 6 OR id = 89");
 
-        assertThat(cluster.rows("SELECT count(*), min(id), max(id) FROM stock.sales.orders")).containsExactly("[83, 6, 88]");
+        assertThat(cluster.rows("SELECT count(*), min(id), max(id) FROM stock.sales.orders"))
+                .containsExactly("[83, 6, 88]");
         assertThat(cluster.rows("SELECT count(*) FROM stock.sales.orders")).containsExactly("[83]");
-        assertThat(cluster.rows("SELECT count(*) FROM stock.sales.orders WHERE region <> 'a/b'")).containsExactly("[28]");
-        assertThat(cluster.rows("SELECT count(*) FROM stock.sales.\"orders$files\" WHERE content = 1")).containsExactly("[3]");
-        assertThat(cluster.rows("SELECT count(*) FROM stock.sales.\"orders@1\"")).containsExactly("[90]");
+        assertThat(cluster.rows("SELECT count(*) FROM stock.sales.orders WHERE region <> 'a/b'"))
+                .containsExactly("[28]");
+        assertThat(cluster.rows("SELECT count(*) FROM stock.sales.\"orders$files\" WHERE content = 1"))
+                .containsExactly("[3]");
+        assertThat(cluster.rows("SELECT count(*) FROM stock.sales.\"orders~1\""))
+                .containsExactly("[90]");
         assertThat(cluster.rows("SHOW TABLES FROM stock.sales")).containsExactly("[orders]");
         assertThat(cluster.rows("SHOW CREATE TABLE stock.sales.orders")).hasSize(1);
-        assertThatThrownBy(() -> cluster.rows("SELECT * FROM stock.sales.orders FOR VERSION AS OF 1")).hasMessageContaining("does not exist");
+        assertThatThrownBy(() -> cluster.rows("SELECT * FROM stock.sales.orders FOR VERSION AS OF BIGINT '1'"))
+                .hasMessageContaining("does not exist");
     }
 
     @Test
@@ -98,7 +116,8 @@ class IcebergConnectorIT {
         String name = store.list("source/part-", "", 1).get(0);
         byte[] file = store.read(name);
         store.put("swapped/foreign.parquet", ByteBuffer.wrap(file));
-        product.runWithInput("{\"add\":{\"path\":\"foreign.parquet\",\"size\":" + file.length + "}}", "commit", "swapped");
+        product.runWithInput(
+                "{\"add\":{\"path\":\"foreign.parquet\",\"size\":" + file.length + "}}", "commit", "swapped");
 
         for (String catalog : List.of("stock", "mapped")) {
             assertThatThrownBy(() -> cluster.rows("SELECT a, b FROM " + catalog + ".default.swapped"))
@@ -137,11 +156,14 @@ class IcebergConnectorIT {
                     .noneMatch(name -> name.endsWith(".parquet") && !before.contains(name));
         }
 
-        assertThat(cluster.rows("SELECT sum(id) FROM stock.default.\"kept@2\"")).containsExactly("[3]");
+        assertThat(cluster.rows("SELECT sum(id) FROM stock.default.\"kept~2\"")).containsExactly("[3]");
         product.output("verify", "kept");
     }
 
     private static void append(String table, String csv) throws IOException {
-        product.output("append", table, Files.writeString(folder.resolve("rows.csv"), csv).toString());
+        product.output(
+                "append",
+                table,
+                Files.writeString(folder.resolve("rows.csv"), csv).toString());
     }
 }

@@ -13,6 +13,7 @@ class ModelIT {
     @Timeout(780)
     void trinoAgreesWithAModelOfRandomChanges(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         List<String> shell = List.of(Shell.class.getName(), System.getProperty("plugins"));
-        ModelRun.assertFindsNothing(folder, "trino", shell, "--seed=2", "--steps=28", "--probes=1", "--only=trino");
+        ModelRun.assertFindsNothing(
+                folder, "trino", shell, "--seed=2", "--steps=28", "--probes=1", "--only", "trino", "stock-trino");
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.trino;
 
 import com.google.inject.Key;
 import dev.ledgerline.api.Json;
+import io.trino.plugin.iceberg.IcebergPlugin;
 import io.trino.server.PluginInstaller;
 import io.trino.spi.Plugin;
 import io.trino.testing.StandaloneQueryRunner;
@@ -26,6 +27,7 @@ public final class Shell {
                 TestingSession.testSessionBuilder().build(),
                 server -> server.setBaseDataDir(Optional.of(Path.of(arguments[0]))))) {
             trino.getCoordinator().getInstance(Key.get(PluginInstaller.class)).loadPlugins();
+            trino.installPlugin(new IcebergPlugin());
             for (int i = 1; i < arguments.length; i++) {
                 trino.installPlugin(Class.forName(arguments[i])
                         .asSubclass(Plugin.class)

@@ -90,7 +90,7 @@ public final class TableProperties {
     public static Duration icebergLag(Map<String, String> properties) {
         try {
             Duration lag = Periods.parse(properties.getOrDefault(ICEBERG_LAG, "PT0S"));
-            return lag.getSeconds() >= 1 && lag.compareTo(Duration.ofDays(1)) <= 0 ? lag : Duration.ZERO;
+            return lag.toSeconds() >= 1 && lag.compareTo(Duration.ofDays(1)) <= 0 ? lag : Duration.ZERO;
         } catch (DateTimeParseException e) {
             return Duration.ZERO;
         }

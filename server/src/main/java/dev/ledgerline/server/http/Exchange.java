@@ -93,7 +93,9 @@ public final class Exchange implements Caller {
     void bind(Router.Match match) {
         path = new Parameters(match.pathValues());
         String name = path.optionalText("table");
-        table = name == null ? "" : Namespaces.fullName(path.levels("namespace"), name);
+        List<String> namespace = path.levels("namespace");
+        // Trino takes no name with an @, so in Iceberg's paths a ~ may stand before a version too.
+        table = name == null ? "" : Namespaces.fullName(namespace, namespace.isEmpty() ? name : name.replace('~', '@'));
         access.requireReach(match.route(), table);
         query = Parameters.ofQuery(request, match.route().parameters());
         steps.bind(match.route());

@@ -308,7 +308,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
             throw LedgerlineException.badRequest(
                     "The file " + path
                             + " has a deletion vector, and this catalog does not serve deletion vectors. Read the table with"
-                            + " Ledgerline's own connectors, or drop its vectors with 'alter --no-deletion-vectors' and then 'optimize'.");
+                            + " Ledgerline's own connectors or warehouse=manifests, or drop its vectors with 'alter --no-deletion-vectors' and then 'optimize'.");
         }
     }
 

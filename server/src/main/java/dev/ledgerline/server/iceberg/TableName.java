@@ -75,7 +75,7 @@ record TableName(String table, At at) {
     }
 
     static TableName parse(String name) {
-        int mark = name.indexOf('@');
+        int mark = name.replace('~', '@').indexOf('@');
         if (mark < 0) {
             return new TableName(name, At.newest());
         }

@@ -85,7 +85,7 @@ public final class ManifestFolders {
         return folder.location() + "/" + ROOT + "absent/" + name;
     }
 
-    /** @param ending unique in the generation */
+    /** An ending names a file within its generation. */
     public String locationOf(Generation generation, String ending) {
         return folder.location() + "/" + nameOf(generation, ending);
     }
@@ -115,7 +115,7 @@ public final class ManifestFolders {
         return Optional.empty();
     }
 
-    /** @param rest what follows the start that was asked for */
+    /** Its {@code rest} is what follows the start that was asked for. */
     public record Pointer(String rest, Generation generation, ByteBuffer content) {}
 
     public void deleteExpired(long nowMillis) {

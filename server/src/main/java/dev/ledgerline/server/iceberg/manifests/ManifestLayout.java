@@ -22,7 +22,12 @@ record ManifestLayout(
         List<Statistics.Column> statistics) {
     static final int SPEC_ID = 0;
 
-    private static final String ENTRY = """
+    static ManifestLayout of(TableDefinition table, long files) {
+        IcebergSchema schema = new IcebergSchema(table);
+        JsonNode spec = schema.partitionSpec(SPEC_ID).get("fields");
+        List<DataType> types =
+                table.partitionColumns().stream().map(Field::type).toList();
+        String entry = """
             {"type":"record","name":"manifest_entry","fields":[
               {"name":"status","type":"int","field-id":0},
               {"name":"snapshot_id","type":["null","long"],"default":null,"field-id":1},
@@ -37,26 +42,14 @@ record ManifestLayout(
                 {"name":"file_size_in_bytes","type":"long","field-id":104},
                 %s, %s, %s, %s, %s, %s,
                 {"name":"sort_order_id","type":["null","int"],"default":null,"field-id":140},
-                {"name":"referenced_data_file","type":["null","string"],"default":null,"field-id":143}]}}]}""";
-
-    private static final String MAP = """
-            {"name":"%s","default":null,"field-id":%d,"type":["null",{"type":"array","logicalType":"map","items":
-              {"type":"record","name":"k%3$d_v%4$d","fields":[
-                {"name":"key","type":"int","field-id":%3$d},{"name":"value","type":"%5$s","field-id":%4$d}]}}]}""";
-
-    static ManifestLayout of(TableDefinition table, long files) {
-        IcebergSchema schema = new IcebergSchema(table);
-        JsonNode spec = schema.partitionSpec(SPEC_ID).get("fields");
-        List<DataType> types =
-                table.partitionColumns().stream().map(Field::type).toList();
-        String entry = ENTRY.formatted(
-                Partitions.avroFields(spec, types),
-                map("column_sizes", 108, 117, "long"),
-                map("value_counts", 109, 119, "long"),
-                map("null_value_counts", 110, 121, "long"),
-                map("nan_value_counts", 137, 138, "long"),
-                map("lower_bounds", 125, 126, "bytes"),
-                map("upper_bounds", 128, 129, "bytes"));
+                {"name":"referenced_data_file","type":["null","string"],"default":null,"field-id":143}]}}]}""".formatted(
+                        Partitions.avroFields(spec, types),
+                        map("column_sizes", 108, 117, "long"),
+                        map("value_counts", 109, 119, "long"),
+                        map("null_value_counts", 110, 121, "long"),
+                        map("nan_value_counts", 137, 138, "long"),
+                        map("lower_bounds", 125, 126, "bytes"),
+                        map("upper_bounds", 128, 129, "bytes"));
         Map<String, String> header = Map.of(
                 "format-version", "2",
                 "schema", schema.schema(schema.id()).toString(),
@@ -75,6 +68,9 @@ record ManifestLayout(
     }
 
     private static String map(String name, int id, int keyId, String valueType) {
-        return String.format(Locale.ROOT, MAP, name, id, keyId, keyId + 1, valueType);
+        return String.format(Locale.ROOT, """
+            {"name":"%s","default":null,"field-id":%d,"type":["null",{"type":"array","logicalType":"map","items":
+              {"type":"record","name":"k%3$d_v%4$d","fields":[
+                {"name":"key","type":"int","field-id":%3$d},{"name":"value","type":"%5$s","field-id":%4$d}]}}]}""", name, id, keyId, keyId + 1, valueType);
     }
 }

@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,10 +35,13 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
     private final Ledger ledger;
     private final Platform platform;
     private final Publisher publisher;
-    private final SharedJobs<Load, CompletableFuture<Publication>> looks;
+    private final SharedJobs<Load, Look> looks;
 
     /** The publications that can take minutes, and so must not hold up the others. */
     private final SharedJobs<Load, Publication> slow = new SharedJobs<>("manifests-slow", 2);
+
+    /** Its answer may have to wait for a slow publication. */
+    private record Look(CompletableFuture<Publication> answer) {}
 
     private record Load(String table, At at, Client client) {}
 
@@ -53,8 +55,8 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
     @Override
     public CompletableFuture<byte[]> load(String table, At at, Client client) {
         Load load = new Load(table, at, client);
-        return looks.next(load, () -> with(load, (opened, version) -> answer(load, opened, version)))
-                .thenCompose(Function.identity())
+        return looks.next(load, () -> with(load, (opened, version) -> new Look(answer(load, opened, version))))
+                .thenCompose(Look::answer)
                 .thenApply(Publication::reply);
     }
 
