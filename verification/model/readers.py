@@ -166,6 +166,7 @@ def _as_of(lead: str, read: Read) -> str:
 @dataclass
 class PyIceberg(IeeeReader):
     url: str
+    warehouse = "planned"
     refusals = {"vectors": "deletion vector", "widen": "PyIceberg would convert|does not fit into precision"}
 
     def rows(self, read: Read) -> list[list[Any]]:
@@ -177,7 +178,8 @@ class PyIceberg(IeeeReader):
         return self.load(_named(read, "@")).scan(where)
 
     def load(self, name: str) -> Any:
-        return load_catalog("ledger", uri=self.url + "/iceberg").load_table(name if "." in name else ("default", name))
+        catalog = load_catalog("ledger", uri=self.url + "/iceberg", warehouse=self.warehouse)
+        return catalog.load_table(name if "." in name else ("default", name))
 
     def can_ask(self, term: Term) -> bool:
         return super().can_ask(term) and not {math.inf, -math.inf} & set(term.values)
@@ -207,6 +209,7 @@ class PyIceberg(IeeeReader):
 
 
 class PyIcebergByManifests(PyIceberg):
+    warehouse = "manifests"
     refusals = {}
 
     def can_read(self, read: Read) -> bool:
@@ -219,9 +222,6 @@ class PyIcebergByManifests(PyIceberg):
             and not any(term.equates(0) for term in read.where.terms)
             and not (is_widened or (may_be_widened and bool(read.where.terms)))
         )
-
-    def load(self, name: str) -> Any:
-        return load_catalog("ledger", uri=self.url + "/iceberg", warehouse="manifests").load_table(("default", name))
 
 
 class PyIcebergBySnapshot(PyIceberg):
