@@ -54,6 +54,7 @@ It has no processor time. Times are p50; p99 in ms, and the price is for these P
 | Never | 92; 188 | 106; 198 | 2.1 | $136 |
 
 Only the first choice can reach 85 ms. It leaves $90 of the $350 a month for all other requests, so tenures must make those few. The twin after the median buys only the tail, for half the saving.
+[The bill](the-bill.md) later kept the first choice for busy logs only, and put off the pruning.
 
 `StoreRequestsTest` counts the same requests for a commit as before, in two round trips in place of three. In [the whole job](main-job-after-the-fixes.md#with-slot-copies-and-a-kill-during-the-merge), the median commit fell from 139 to 101 ms.
 The budget for twins was 60 a second, and 50 slots a second now want 100, so it is 120.

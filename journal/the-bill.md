@@ -19,6 +19,9 @@ The relay now prices requests by the object that they were for, and leaves out t
 
 The changes touch different objects, so each row is one change's own gain. Only the audits and the pruning share a row.
 
+Each is one run, and the second was on overloaded cores, where fewer hedges are sent. A third, on nine cores of its own and after a tenure's records had been mirrored, came to **$329**: $159 for slots and copies, and $109 for reads, of which the mirror takes $20.
+Commits took 132 ms at the median and 201 at p99 before, and 130 and 253 in the third run. The machine's load differed, so these say little about the 17 ms below.
+
 ## What bought nothing
 
 Each coordinator followed the table four times a second, and did so by a whole read: four GETs and their hedges. That was half of all reads, and nobody waited for any of it.
