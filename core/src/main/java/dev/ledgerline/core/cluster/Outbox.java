@@ -46,7 +46,9 @@ final class Outbox {
     private long gapNanos;
 
     private final class Waiter {
-        final byte[] message;
+        /** Dropped once it is sent, or it would outlive a collection. */
+        byte[] message;
+
         final long sinceNanos = platform.nanoTime();
         final CompletableFuture<Boolean> smooth = new CompletableFuture<>();
         final Semaphore left = new Semaphore(0);
@@ -54,6 +56,12 @@ final class Outbox {
 
         Waiter(byte[] message) {
             this.message = message;
+        }
+
+        byte[] takeMessage() {
+            byte[] taken = message;
+            message = new byte[0];
+            return taken;
         }
 
         void leave(Pending<Reply> outcome) {
@@ -155,7 +163,7 @@ final class Outbox {
         }
         long startNanos = platform.nanoTime();
         Pending<List<Reply>> replies = Pending.begin(
-                () -> line.apply(batch.stream().map(waiter -> waiter.message).toList()));
+                () -> line.apply(batch.stream().map(Waiter::takeMessage).toList()));
         var unused = replies.smooth().thenAccept(isSmooth -> {
             end(isSmooth, platform.nanoTime() - startNanos);
         });

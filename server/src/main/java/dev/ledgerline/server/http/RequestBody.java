@@ -89,13 +89,14 @@ public final class RequestBody {
         length = 0;
     }
 
-    /** Reads the whole body, then runs a step that must not block. */
+    /** Reads the whole body, then runs a step that must not block. Only that step keeps the bytes from the collector. */
     public void readAll(int limitBytes, Consumer<byte[]> then) {
         refuseIfLarger(announcedBytes(), limitBytes);
         fill(limitBytes + 1, () -> {
             refuseIfLarger(length, limitBytes);
-            bytes = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
-            then.accept(bytes);
+            byte[] whole = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+            bytes = EMPTY;
+            then.accept(whole);
         });
     }
 

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.upkeep.compaction;
 
+import java.util.Collection;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
@@ -18,6 +19,9 @@ final class SideBySide {
     private static final Duration BEGIN_JOBS_FOR = Duration.ofSeconds(10);
 
     private static final Duration POLL = Duration.ofMillis(10);
+
+    /** Choosing a job passes over all runs, and little changes unless one has ended. */
+    private static final int POLLS_PER_CHOICE = 10;
 
     interface Source<K> {
         /**
@@ -57,7 +61,7 @@ final class SideBySide {
                         begunInTime.add(job.getKey());
                     }
                 } else if (!running.isEmpty()) {
-                    platform.sleep(POLL);
+                    pause(platform, running.values());
                 }
                 removeEnded(running);
                 begunInTime.retainAll(running.keySet());
@@ -72,6 +76,12 @@ final class SideBySide {
             throw failure;
         }
         return worked;
+    }
+
+    private static void pause(Platform platform, Collection<Future<Boolean>> running) {
+        for (int poll = 0; poll < POLLS_PER_CHOICE && running.stream().noneMatch(Future::isDone); poll++) {
+            platform.sleep(POLL);
+        }
     }
 
     private static <K> void removeEnded(Map<K, Future<Boolean>> running) {
