@@ -51,6 +51,12 @@ public interface Peers {
         return call(address, table, request);
     }
 
+    /** The same, on somebody's behalf. */
+    default Pending<byte[]> call(
+            String address, String table, byte[] request, Predicate<Health> givesUp, CallOrigin origin) {
+        return call(address, table, request, givesUp);
+    }
+
     /** Like {@link #call}, but does not wait, and the request may be lost. */
     default void tell(String address, String table, byte[] request) {}
 

@@ -89,7 +89,8 @@ public final class Router {
         this.platform = table.storage().platform();
         this.peers = peers;
         this.proof = proof;
-        this.batches = new Batches(table, this::deliver, this::sealBatch);
+        this.batches = new Batches(
+                table, (sequencer, message) -> deliver(sequencer, message, CallOrigin.BATCH), this::sealBatch);
         this.currentLeader = currentLeader;
         this.compactor = compactor;
         this.recovery = recovery;
@@ -138,8 +139,9 @@ public final class Router {
 
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable TablePin pin) {
         byte[] sealed = seal(sequencer, request, pin, null);
-        Pending<Reply> reply =
-                request != null && request.isQuick() ? batches.send(sequencer, sealed) : deliver(sequencer, sealed);
+        Pending<Reply> reply = request != null && request.isQuick()
+                ? batches.send(sequencer, sealed)
+                : deliver(sequencer, sealed, CallOrigin.of(contextOf(pin)));
         if (request != null && request.isQuick() && !hasRehearsed.getAndSet(true)) {
             platform.start(() -> rehearseReceiving(sealed));
         }
@@ -154,9 +156,10 @@ public final class Router {
     }
 
     /** The reply is decoded once, however many finish the call. */
-    private Pending<Reply> deliver(Entry.Fence sequencer, byte[] sealed) {
+    private Pending<Reply> deliver(Entry.Fence sequencer, byte[] sealed, CallOrigin origin) {
         AtomicReference<@Nullable Reply> decoded = new AtomicReference<>();
-        return Pending.begin(() -> peers.call(sequencer.address(), table.name(), sealed, failover.givingUp(sequencer)))
+        return Pending.begin(() ->
+                        peers.call(sequencer.address(), table.name(), sealed, failover.givingUp(sequencer), origin))
                 .map(message -> Objects.requireNonNull(
                         decoded.updateAndGet(known -> known == null ? replyOf(sequencer.address(), message) : known)));
     }

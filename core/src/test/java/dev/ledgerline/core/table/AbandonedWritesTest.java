@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.core.cluster.CallOrigin;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.RequestContext;
 import dev.ledgerline.core.table.Model.Edit;
@@ -22,7 +24,12 @@ class AbandonedWritesTest {
     private final Cluster.Node sequencer = cluster.start("sequencer");
     private final Cluster.Node follower = cluster.start("follower");
 
-    private record Client(Duration timeLeft, boolean hasClientLeft) implements RequestContext {}
+    private record Client(Duration timeLeft, boolean hasClientLeft) implements RequestContext {
+        @Override
+        public String account() {
+            return "writer";
+        }
+    }
 
     @BeforeEach
     void meet() {
@@ -77,6 +84,13 @@ class AbandonedWritesTest {
         assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> commit(follower, new Client(null, true)));
 
         assertThat(follower.version()).isEqualTo(3);
+    }
+
+    @Test
+    void oneThatHasACallOfItsOwnIsPassedOnWithItsClassAndAccount() {
+        IoClass.UPKEEP.run(() -> commit(follower, new Client(null, false)));
+
+        assertThat(follower.originOfLastCall).isEqualTo(new CallOrigin(IoClass.UPKEEP, "writer"));
     }
 
     private static long commit(Cluster.Node node, Client client) {

@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.cluster.CallOrigin;
 import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.members.Report;
@@ -265,6 +266,7 @@ final class Cluster implements AutoCloseable {
         boolean isMendedJustInTime;
         int shortPings;
         Predicate<Health> givesUpLastCall = health -> false;
+        CallOrigin originOfLastCall;
         Duration feedPatience = Duration.ZERO;
 
         /** The peers that answer even a short ping. */
@@ -382,6 +384,13 @@ final class Cluster implements AutoCloseable {
         public Pending<byte[]> call(String peer, String table, byte[] request, Predicate<Health> givesUp) {
             givesUpLastCall = givesUp;
             return call(peer, table, request);
+        }
+
+        @Override
+        public Pending<byte[]> call(
+                String peer, String table, byte[] request, Predicate<Health> givesUp, CallOrigin origin) {
+            originOfLastCall = origin;
+            return call(peer, table, request, givesUp);
         }
 
         @Override

@@ -54,7 +54,6 @@ public final class Exchange implements Caller {
     private final Callback completion;
     private final Problem.Format errors;
     private final EndPoint endPoint;
-    private final String client;
     private final StallClock stall = new StallClock();
     private final RequestBody body;
     private final Deque<AutoCloseable> owned = new ArrayDeque<>();
@@ -65,6 +64,7 @@ public final class Exchange implements Caller {
     private final Trace trace = new Trace(System::nanoTime);
     private String operation = "unknown";
     private String kind = "";
+    private String client;
     private String table = "";
     private Access access = Access.FULL;
     private Parameters path = Parameters.NONE;
@@ -123,6 +123,11 @@ public final class Exchange implements Caller {
     /** Narrows its {@link #kind} below that of its route. Must come before it enters a lane. */
     public void setKind(String kind) {
         this.kind = kind;
+    }
+
+    /** For a call that a peer makes on a client's behalf. Must come before it enters a lane. */
+    public void queueAs(String client) {
+        this.client = client;
     }
 
     /** Must come before it enters a lane. */

@@ -129,6 +129,11 @@ public final class Steps implements RequestContext {
     }
 
     @Override
+    public String account() {
+        return exchange.client();
+    }
+
+    @Override
     public boolean hasClientLeft() {
         return System.nanoTime() - startNanos > UNWATCHED_WAIT.toNanos()
                 && !exchange.body().isOutstanding()

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.ServerTiming;
+import dev.ledgerline.core.cluster.CallOrigin;
 import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.PeerRefusalException;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
@@ -12,6 +13,7 @@ import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.Daemons;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
@@ -121,11 +123,19 @@ public final class HttpPeers implements Peers, AutoCloseable {
 
     @Override
     public Pending<byte[]> call(String address, String table, byte[] message, Predicate<Health> givesUp) {
+        return call(address, table, message, givesUp, new CallOrigin(IoClass.FOREGROUND, ""));
+    }
+
+    @Override
+    public Pending<byte[]> call(
+            String address, String table, byte[] message, Predicate<Health> givesUp, CallOrigin origin) {
         Predicate<Answer> isLost = answer -> answer.process() == Health.SILENT || givesUp.test(answer.healthFor(table));
         String id = Long.toHexString(ThreadLocalRandom.current().nextLong());
         Request request = newRequest(address, table, "")
                 .method(HttpMethod.POST)
-                .headers(headers -> headers.put(PeerRoutes.CALL_HEADER, id))
+                .headers(headers -> headers.put(PeerRoutes.CALL_HEADER, id)
+                        .put(PeerRoutes.CLASS_HEADER, origin.ioClass().name())
+                        .put(PeerRoutes.ACCOUNT_HEADER, origin.account()))
                 .idleTimeout(0, TimeUnit.SECONDS)
                 .body(new BytesRequestContent(MediaTypes.BYTES, slices(message)));
         long startNanos = System.nanoTime();

@@ -1,6 +1,7 @@
 package dev.ledgerline.server.peer;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.table.Ledger;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The receiving end of {@link HttpPeers}. */
 public final class PeerRoutes {
@@ -35,6 +37,11 @@ public final class PeerRoutes {
     static final int MAX_MESSAGE_BYTES = 9 << 19;
 
     static final String CALL_HEADER = "Ledgerline-Call";
+
+    /** The parts of a call's {@link dev.ledgerline.core.cluster.CallOrigin}. Release 0.4.0 sends neither. */
+    static final String CLASS_HEADER = "Ledgerline-Class";
+
+    static final String ACCOUNT_HEADER = "Ledgerline-Account";
 
     /** Pings name the calls that have taken this long. */
     static final Duration NAMED_AFTER = Duration.ofSeconds(2);
@@ -109,12 +116,25 @@ public final class PeerRoutes {
         }
     }
 
+    /** Has the call queue as its first sender's, and returns its class. No peer may claim the log's own. */
+    static IoClass adoptOrigin(Exchange exchange) {
+        String account = exchange.header(ACCOUNT_HEADER);
+        if (account != null && !account.isEmpty()) {
+            exchange.queueAs(account);
+        }
+        return Stream.of(IoClass.values())
+                .filter(known -> known != IoClass.LOG && known.name().equals(exchange.header(CLASS_HEADER)))
+                .findAny()
+                .orElse(IoClass.FOREGROUND);
+    }
+
     private void call(Exchange exchange) {
         String id = exchange.header(CALL_HEADER);
         if (id != null && id.length() <= 2 * Long.BYTES) {
             arrivedNanos.put(id, System.nanoTime());
             exchange.own(() -> arrivedNanos.remove(id));
         }
+        IoClass ioClass = adoptOrigin(exchange);
         exchange.body()
                 .readAll(
                         MAX_MESSAGE_BYTES,
@@ -122,10 +142,10 @@ public final class PeerRoutes {
                             try {
                                 exchange.steps()
                                         .await(
-                                                ledger.receive(
+                                                ioClass.call(() -> ledger.receive(
                                                         exchange.table(),
                                                         message,
-                                                        exchange.steps().sinceQueued()),
+                                                        exchange.steps().sinceQueued())),
                                                 message.length,
                                                 lane,
                                                 reply -> exchange.send(200, MediaTypes.BYTES, reply));

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
+import dev.ledgerline.core.cluster.CallOrigin;
 import dev.ledgerline.core.cluster.Health;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.RollCall;
@@ -27,6 +29,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +49,7 @@ import org.eclipse.jetty.client.HttpClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -180,6 +184,19 @@ class HttpPeersTest {
 
         assertThat(call.finish()).isEqualTo(MESSAGE);
         assertThat(call.smooth()).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UPKEEP, 192.0.2.7, UPKEEP 192.0.2.7", "LOG, '', FOREGROUND 127.0.0.1"})
+    void aCallArrivesWithTheClassAndAccountOfItsOrigin(IoClass ioClass, String account, String arrived) {
+        String address = serve(Exchange::sendNoContent, call -> {
+            String origin = PeerRoutes.adoptOrigin(call) + " " + call.steps().account();
+            call.send(200, MediaTypes.BYTES, origin.getBytes(StandardCharsets.UTF_8));
+        });
+
+        Pending<byte[]> call = peers.call(address, "t", MESSAGE, health -> false, new CallOrigin(ioClass, account));
+
+        assertThat(call.finish()).asString(StandardCharsets.UTF_8).isEqualTo(arrived);
     }
 
     @Test

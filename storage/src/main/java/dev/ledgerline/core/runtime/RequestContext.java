@@ -3,7 +3,7 @@ package dev.ledgerline.core.runtime;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Whether a request's client still waits for it. Only work that cannot have landed is dropped by this. */
+/** Whose request this is, and whether its client still waits for it. Only work that cannot have landed is dropped by this. */
 public interface RequestContext {
     /** Of a caller that waits for as long as it takes. */
     RequestContext PATIENT = new RequestContext() {
@@ -24,4 +24,9 @@ public interface RequestContext {
 
     /** May cost a system call. */
     boolean hasClientLeft();
+
+    /** Whose turn it takes in a queue. Empty if nobody's but this process's. */
+    default String account() {
+        return "";
+    }
 }

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.upkeep.compaction;
 
-import java.util.Collection;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
