@@ -23,7 +23,6 @@ import dev.ledgerline.core.upkeep.compaction.Errand;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ public final class Router {
     private final Batches batches;
     private final Recovery recovery;
     private final Failover failover;
-    private final AtomicBoolean hasRehearsed = new AtomicBoolean();
+    private final HeirRehearsal rehearsal;
 
     /**
      * A request for the sequencer of one term, which the next fence makes void.
@@ -82,6 +81,7 @@ public final class Router {
             StoreProof proof,
             CurrentLeader currentLeader,
             Compactor compactor,
+            HeirRehearsal rehearsal,
             Recovery recovery) {
         this.table = table;
         this.head = table.head();
@@ -93,6 +93,7 @@ public final class Router {
                 table, (sequencer, message) -> deliver(sequencer, message, CallOrigin.BATCH), this::sealBatch);
         this.currentLeader = currentLeader;
         this.compactor = compactor;
+        this.rehearsal = rehearsal;
         this.recovery = recovery;
         this.failover = new Failover(table, peers, members, probe, proof, new PeerLine());
         compactor.delegateTo(new Deputies(peers, members, this::sendErrand));
@@ -142,17 +143,16 @@ public final class Router {
         Pending<Reply> reply = request != null && request.isQuick()
                 ? batches.send(sequencer, sealed)
                 : deliver(sequencer, sealed, CallOrigin.of(contextOf(pin)));
-        if (request != null && request.isQuick() && !hasRehearsed.getAndSet(true)) {
-            platform.start(() -> rehearseReceiving(sealed));
+        if (request != null && request.isQuick()) {
+            rehearsal.offer(() -> rehearseReceiving(sealed));
         }
         // A refusal may lead to a takeover, which needs a thread.
         return reply.smoothOnlyIf(arrived -> arrived.error() == null);
     }
 
-    /** The first message that a process decodes takes as long as a thousand others, and an heir's would come with a backlog. */
-    private static void rehearseReceiving(byte[] message) {
-        open(message);
-        Envelope.MESSAGE.seal(Reply.answering(Request.Answer.of(Request.NOTHING), null));
+    private static Request.Commit rehearseReceiving(byte[] message) {
+        Envelope.MESSAGE.seal(Reply.ofBatch(List.of(Reply.answering(Request.Answer.of(Request.NOTHING), null))));
+        return (Request.Commit) Objects.requireNonNull(open(message).request());
     }
 
     /** The reply is decoded once, however many finish the call. */

@@ -2,6 +2,7 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.TableEndedException;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotId;
@@ -79,6 +80,16 @@ public final class Sequencer {
         this.cores = storage.resources().cores();
         this.layout = new LayoutHold(platform);
         this.pipeline = new Pipeline(head, log.milestones(), platform, recent, start, this::end);
+    }
+
+    /** Drafts and encodes a slot behind {@code state}, only so that the JVM compiles that code. Returns whether it had entries. */
+    public static boolean rehearse(Storage storage, TableState state, Proposal proposal) {
+        Draft draft = new Draft(Transitions.trusting(storage), state, 0);
+        draft.decide(new Ticket(proposal, true, 0));
+        if (!draft.isEmpty()) {
+            Envelope.SLOT.seal(draft.toSlot(0, state.slot()));
+        }
+        return !draft.isEmpty();
     }
 
     /** Until this is called, proposals only wait. */

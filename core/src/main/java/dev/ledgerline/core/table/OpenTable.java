@@ -7,6 +7,7 @@ import dev.ledgerline.core.catalog.Binding;
 import dev.ledgerline.core.cluster.BackgroundJobs;
 import dev.ledgerline.core.cluster.CurrentLeader;
 import dev.ledgerline.core.cluster.FindingsCount;
+import dev.ledgerline.core.cluster.HeirRehearsal;
 import dev.ledgerline.core.cluster.Leader;
 import dev.ledgerline.core.cluster.Peers;
 import dev.ledgerline.core.cluster.Recovery;
@@ -37,6 +38,7 @@ import dev.ledgerline.core.upkeep.prefetch.IndexReporter;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import dev.ledgerline.core.verify.IndexCheck;
 import dev.ledgerline.core.verify.Verifier;
+import dev.ledgerline.core.write.commit.Committer;
 import dev.ledgerline.core.write.commit.EarlyFileSearch;
 import java.time.Duration;
 import java.util.Optional;
@@ -96,7 +98,12 @@ final class OpenTable {
         this.currentLeader = new CurrentLeader(table, inTerm -> new Leader(inTerm, planner, jobs, findings));
         StoreProof proof = new StoreProof(table.storage().store(), members.id());
         this.self = peers.self();
-        this.router = new Router(table, peers, members, probe, proof, currentLeader, jobs.compactor(), recovery);
+        HeirRehearsal rehearsal = new HeirRehearsal(
+                resources.platform(),
+                () -> new Committer(table, planner, jobs.checkpointer()),
+                this::isHeirWorthWarming);
+        this.router =
+                new Router(table, peers, members, probe, proof, currentLeader, jobs.compactor(), rehearsal, recovery);
         this.feed = Feed.attach(table, proof, router::slotsAfter, () -> maxTailBytes.getAsLong() / 2);
         SequencerProof.attach(
                 table,
@@ -123,6 +130,14 @@ final class OpenTable {
                 resources.platform(),
                 () -> IoClass.UPKEEP.call(
                         () -> IndexCheck.addTo(Verifier.verify(table, planner), table, planner.indexes())));
+    }
+
+    private boolean isHeirWorthWarming() {
+        TableState state = table.head().peek();
+        return Rehearsals.areWorthwhile()
+                && router.isHeir(state)
+                && state.files().liveFiles() >= Rehearsals.FEWEST_FILES
+                && maintenance.isFilled();
     }
 
     String name() {

@@ -136,6 +136,13 @@ public final class Compactor {
 
     /** On a coordinator that follows. Returns the output, once that is stored with its indexes. */
     public RunRef perform(Errand errand) {
+        // A small one must keep up even while the cores are full, since every commit pays for the runs that it leaves.
+        return errand.weight() > LARGE_ROWS
+                ? storage.resources().cores().inBulk(() -> performHere(errand))
+                : performHere(errand);
+    }
+
+    private RunRef performHere(Errand errand) {
         Cores.Priority priority = priorityOf(errand.weight());
         RecordKind shelf = errand.shelf();
         if (shelf != null) {

@@ -101,6 +101,11 @@ public record CommitRequest(
         return new CommitRequest(tableId, change, options, key, write, sent, slot);
     }
 
+    /** The same without what only a sequencer can check, and without a look for its files. */
+    CommitRequest forRehearsal() {
+        return new CommitRequest(tableId, change, options, key, write, sent, null).withFilesSeen();
+    }
+
     public CommitRequest sentAs(Sent how) {
         return options.idempotencyKey() == null
                 ? this

@@ -28,6 +28,7 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Proposal;
+import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sequence.SingleUse;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
@@ -97,11 +98,7 @@ public final class Committer {
         }
         table.sequencer().awaitRoom();
         Attempt attempt = new Attempt(request, readCheck);
-        if (findings != null) {
-            attempt.hasFindings = true;
-            attempt.resolution.assume(findings);
-            attempt.outcome.assume(findings.absentKeys());
-        }
+        attempt.assume(findings);
         if ((readCheck == null && request.options().readVersion() != null) || attempt.isLarge()) {
             // It keeps its thread, since it holds memory that others wait for in theirs.
             try (attempt) {
@@ -109,6 +106,23 @@ public final class Committer {
             }
         }
         return attempt.begin();
+    }
+
+    /**
+     * Prepares and drafts a small commit of lines as a sequencer would, and writes nothing. For a process that follows.
+     * Returns whether it would have made a slot.
+     */
+    public boolean rehearse(CommitRequest request, @Nullable Findings findings) {
+        Attempt attempt = new Attempt(request.forRehearsal(), null);
+        attempt.assume(findings);
+        TableState state = table.head().peek();
+        attempt.prepare(state);
+        return Sequencer.rehearse(
+                table.storage(),
+                state,
+                draft -> attempt.isPreparedFor(draft) && !attempt.needsNoLookUp(draft)
+                        ? attempt.decideAnew(draft, draft.timeMillis())
+                        : List.of());
     }
 
     private final class Attempt implements Proposal, AutoCloseable {
@@ -158,6 +172,14 @@ public final class Committer {
             // A merge marked its runs as they were handed in, and commits once.
             this.singleUse = new SingleUse(table, request.write().merge() == null ? change : Change.EMPTY, inlineIds);
             this.readCheck = readCheck;
+        }
+
+        void assume(@Nullable Findings findings) {
+            if (findings != null) {
+                hasFindings = true;
+                resolution.assume(findings);
+                outcome.assume(findings.absentKeys());
+            }
         }
 
         Pending<CommitResult> begin() {
