@@ -115,6 +115,7 @@ public final class Committer {
     public boolean rehearse(CommitRequest request, @Nullable Findings findings) {
         Attempt attempt = new Attempt(request.forRehearsal(), null);
         attempt.assume(findings);
+        attempt.isRehearsal = true;
         TableState state = table.head().peek();
         attempt.prepare(state);
         return Sequencer.rehearse(
@@ -149,6 +150,7 @@ public final class Committer {
 
         private RequiredFiles.@Nullable Look look;
         private boolean hasFindings;
+        private boolean isRehearsal;
         private boolean isCovered;
         private boolean holdsItsFiles;
         private int preparations;
@@ -266,7 +268,10 @@ public final class Committer {
             if (!holdsAllFiles()) {
                 gate.pass();
             }
-            outcome.notePrepared();
+            if (!isRehearsal) {
+                // Reading the clock for a commit can leave a note in the store.
+                outcome.notePrepared();
+            }
         }
 
         private boolean needsNoLookUp(TableState state) {
