@@ -3,6 +3,7 @@ package dev.ledgerline.cli;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.Pin;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.command.Counts;
 import dev.ledgerline.command.LocalOptions;
 import dev.ledgerline.command.StandardOutput;
 import dev.ledgerline.core.backup.Backup;
@@ -36,6 +37,12 @@ final class BackupCommand extends TableCommand {
     @Option(names = "--allow-missing", description = "Back up an entry even if its data file is missing or damaged.")
     private boolean allowsMissing;
 
+    @Option(
+            names = "--drop-earlier",
+            description =
+                    "Copy everything anew, and then delete all earlier backups in that folder, as after an erasure.")
+    private boolean dropsEarlier;
+
     @Mixin
     private final LocalOptions local = new LocalOptions();
 
@@ -46,13 +53,13 @@ final class BackupCommand extends TableCommand {
         try (Copying copying = new Copying(local);
                 Pin pin = table.pin()) {
             folder = Stores.open(target).under(table.name());
-            Backup.Options options = new Backup.Options(allowsMissing, readsBack);
+            Backup.Options options = new Backup.Options(allowsMissing, readsBack, dropsEarlier);
             result = new Backup(folder, copying.copier(), options).run(pin.info(), () -> requireHeld(pin));
         }
         CopyReport report = result.copy();
-        StandardOutput.printOutcome(
-                "Version " + report.version() + " of " + table.name() + " is backed up in " + folder.location() + ": "
-                        + Copying.describe(report) + ". It is backup " + result.number() + " there.\n");
+        StandardOutput.printOutcome("Version " + report.version() + " of " + table.name() + " is backed up in "
+                + folder.location() + ": " + Copying.describe(report) + ". It is backup " + result.number() + " there."
+                + (dropsEarlier ? " Dropped " + Counts.count(result.dropped(), "earlier backup") + "." : "") + "\n");
         Copying.warnOfMissingFiles(report);
     }
 

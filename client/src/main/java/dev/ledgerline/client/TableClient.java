@@ -472,6 +472,11 @@ public final class TableClient {
                 request -> transport.send(request, reader));
     }
 
+    /** @param patience how long each step waits for a merge, a backup or a writer that holds an earlier version */
+    public ErasureClient erasure(Duration patience) {
+        return new ErasureClient(routes, patience);
+    }
+
     /** Keeps the newest version from cleanup and vacuum, until the caller closes the pin. */
     public Pin pin() {
         return Pin.ofNewest(routes, "/pins/");

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ public final class Worker implements AutoCloseable {
     private final Resources resources;
     private final List<TaskHandler> handlers;
     private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
+    private final AtomicInteger tasksInHand = new AtomicInteger();
     private final CountDownLatch stopped = new CountDownLatch(1);
 
     /** The caller keeps {@code client} and {@code resources}, and closes them after the worker. */
@@ -76,6 +78,7 @@ public final class Worker implements AutoCloseable {
         }
         Future<?> renewal =
                 renewals.scheduleWithFixedDelay(() -> renew(lease), RENEW_MILLIS, RENEW_MILLIS, TimeUnit.MILLISECONDS);
+        tasksInHand.incrementAndGet();
         try {
             long started = System.nanoTime();
             handler.get().run(lease, client, resources);
@@ -89,6 +92,10 @@ public final class Worker implements AutoCloseable {
             return false;
         } finally {
             renewal.cancel(true);
+            if (tasksInHand.decrementAndGet() == 0) {
+                // No erasure reaches a worker's disk, and the next task reads other runs.
+                resources.disk().evictUnless(owner -> false);
+            }
         }
     }
 

@@ -61,6 +61,7 @@ class ArchitectureTest {
             "legacy",
             "cluster",
             "upkeep.vacuum",
+            "upkeep.erasure",
             "verify",
             "upkeep.prefetch",
             "table",

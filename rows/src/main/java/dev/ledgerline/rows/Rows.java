@@ -7,6 +7,7 @@ import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.append.AppendReport;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.rows.rewrite.Assignment;
+import dev.ledgerline.rows.rewrite.Erase;
 import dev.ledgerline.rows.rewrite.MergeClauses;
 import dev.ledgerline.rows.rewrite.Optimize;
 import dev.ledgerline.rows.rewrite.OptimizeReport;
@@ -15,6 +16,7 @@ import dev.ledgerline.rows.rewrite.RewriteReport;
 import dev.ledgerline.rows.rewrite.Rewrites;
 import dev.ledgerline.rows.source.TextOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,15 @@ public final class Rows {
     /** Deletes the rows for which a condition in DuckDB's SQL is true, in one commit. */
     public RewriteReport delete(String table, String where, RewriteOptions options) {
         return new Rewrites(client, table, options).delete(where);
+    }
+
+    /**
+     * Like {@link #delete}, and removes every copy of those rows from the table's folder, with all earlier versions.
+     *
+     * @param patience how long to wait for others who hold such a version
+     */
+    public Erase.Report erase(String table, String where, RewriteOptions options, Duration patience) {
+        return new Erase(client, table, options, patience).run(where);
     }
 
     /** Packs the small files that a scan condition cannot rule out into files of about {@code targetBytes}. */

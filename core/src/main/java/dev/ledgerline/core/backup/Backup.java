@@ -65,15 +65,21 @@ public final class Backup {
      *
      * @param allowsMissing whether an entry whose file is unsound is copied without it
      * @param readsBack whether all that earlier backups copied is read, and copied again if it is damaged
+     * @param dropsEarlier whether all is copied anew, and the earlier backups are then deleted
      */
-    public record Options(boolean allowsMissing, boolean readsBack) {}
+    public record Options(boolean allowsMissing, boolean readsBack, boolean dropsEarlier) {
+        public Options(boolean allowsMissing, boolean readsBack) {
+            this(allowsMissing, readsBack, false);
+        }
+    }
 
-    /** What was copied, and the number of the backup in its folder. */
-    public record Result(long number, CopyReport copy) {}
+    /** What was copied, the number of the backup in its folder, and how many earlier ones it has dropped. */
+    public record Result(long number, CopyReport copy, long dropped) {}
 
     /** Takes the folder for this name's backups as {@code target}. */
     public Backup(Store target, Copier copier, Options options) {
-        this.folder = new BackupFolder(target, copier.resources());
+        BackupFolder all = new BackupFolder(target, copier.resources());
+        this.folder = all.in(options.dropsEarlier() ? all.freshGeneration() : all.newestGeneration());
         this.copier = copier;
         this.resources = copier.resources();
         this.options = options;
@@ -84,7 +90,9 @@ public final class Backup {
     public Result run(PinInfo pin, Runnable requirePin) {
         Result result = attempt(pin, requirePin);
         requireNoProblems(result);
-        return result;
+        return options.dropsEarlier()
+                ? new Result(result.number(), result.copy(), folder.dropEarlier(result.number()))
+                : result;
     }
 
     private synchronized void report(String problem) {
@@ -116,7 +124,8 @@ public final class Backup {
             TableImage image = log.imageAt(pin.version());
             DataFolders data = new DataFolders(table, image.definition(), copier);
             requireApart(data);
-            Manifest last = folder.newestSound();
+            Manifest newest = requireUndropped();
+            Manifest last = newest != null && newest.generation() == folder.generation() ? newest : null;
             copyRuns(
                     image,
                     log.storage(),
@@ -125,7 +134,8 @@ public final class Backup {
                             : last.image().storedRuns());
             List<RunRef> index =
                     copyFiles(image, data, new EntriesSince(last, folder.storage(), image, log), requirePin);
-            Manifest manifest = new Manifest(image, index, tally.reportOn(image).missingFiles(), false);
+            Manifest manifest =
+                    new Manifest(image, index, tally.reportOn(image).missingFiles(), false, folder.generation());
             long number = publish(manifest, log, requirePin);
             if (options.readsBack()) {
                 new EarlierBackups(
@@ -137,13 +147,16 @@ public final class Backup {
                         .mend(manifest)
                         .forEach(this::report);
             }
-            return new Result(number, tally.reportOn(image));
+            return new Result(number, tally.reportOn(image), 0);
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.CORRUPT
                     || e.code() == ErrorCode.VERSION_EXPIRED
                     || e.code() == ErrorCode.NOT_FOUND) {
                 // Without the pin, a missing file is no damage. And the coordinators know if the log has lost its end.
                 requirePin.run();
+            }
+            if (e.code() == ErrorCode.CORRUPT) {
+                requireUndropped();
             }
             throw e instanceof CorruptException damage ? unreadable(damage) : e;
         }
@@ -194,15 +207,15 @@ public final class Backup {
         resources.cores().forEachBlocking(names.size(), i -> {
             String name = names.get(i);
             String place = folder.mended().placeOf(name);
-            long size = folder.store().size(place);
+            long size = folder.contents().size(place);
             if (size >= 0) {
-                folder.store().makeDurable(place);
+                folder.contents().makeDurable(place);
             } else {
                 size = source.store().size(name);
                 if (size < 0) {
                     throw CorruptException.missing(source.store().location() + "/" + name);
                 }
-                new StoredFile(source.store(), name, size).copyTo(folder.store(), place, ContentCheck.NONE, null);
+                new StoredFile(source.store(), name, size).copyTo(folder.contents(), place, ContentCheck.NONE, null);
                 copied.set(true);
             }
             done.accept(size);
@@ -228,7 +241,7 @@ public final class Backup {
             } catch (CorruptException damage) {
                 String name = damage.objectName();
                 if (!names.contains(name) || !mended.add(name)) {
-                    throw damage.renamed(folder.store().location() + "/" + name);
+                    throw damage.renamed(folder.contents().location() + "/" + name);
                 }
                 check.accept(source);
                 folder.mended().giveUp(name);
@@ -260,12 +273,29 @@ public final class Backup {
         while (true) {
             long number = folder.backups().findFirst().orElse(0) + 1;
             requirePin.run();
-            Manifest last = folder.newestSound();
-            if (folder.publish(
-                    number, last != null && hasOvertaken(last, manifest, log) ? manifest.asOvertaken() : manifest)) {
+            Manifest last = requireUndropped();
+            boolean isOvertaken = last != null && hasOvertaken(last, manifest, log);
+            if (isOvertaken && last.generation() < folder.generation()) {
+                throw LedgerlineException.conflict(
+                        "A backup of a later version has finished meanwhile, so none was dropped. Run this one again.",
+                        log.newest().version());
+            } else if (folder.publish(number, isOvertaken ? manifest.asOvertaken() : manifest)) {
+                // The number may be that of a backup which was dropped since the listing.
+                requireUndropped();
                 return number;
             }
         }
+    }
+
+    /** Returns the newest backup, unless that drops this one's generation. */
+    private @Nullable Manifest requireUndropped() {
+        Manifest newest = folder.newestSound();
+        if (newest != null && newest.generation() > folder.generation()) {
+            throw LedgerlineException.conflict(
+                    "Another backup has dropped the earlier ones, and what this one had copied. Run it again.",
+                    newest.image().version());
+        }
+        return newest;
     }
 
     /** A version that the log lacks is not a later one: the store has been set back since. */

@@ -32,7 +32,8 @@ record BackupSource(BackupFolder folder, Manifest manifest, long highestVersion)
         }
         long highest =
                 all.stream().mapToLong(backup -> backup.subject().version()).reduce(0, Math::max);
-        return new BackupSource(folder, folder.manifest(best.number()), highest);
+        Manifest manifest = folder.manifest(best.number());
+        return new BackupSource(folder.in(manifest.generation()), manifest, highest);
     }
 
     private static BackupSummary.Subject choose(BackupFolder folder, List<BackupSummary> all, Recover.Options options) {

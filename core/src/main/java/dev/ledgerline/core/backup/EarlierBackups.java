@@ -50,6 +50,10 @@ record EarlierBackups(
             boolean isCovered = false;
             try {
                 Manifest manifest = folder.manifest(number);
+                if (manifest.generation() != folder.generation()) {
+                    // It is being dropped.
+                    continue;
+                }
                 BackupSummary.Subject subject =
                         BackupSummary.of(number, manifest).subject();
                 isCovered = manifest.missingFiles() >= fewestMissing.getOrDefault(subject, Long.MAX_VALUE);

@@ -25,6 +25,7 @@ import dev.ledgerline.core.upkeep.pack.Packer;
 import dev.ledgerline.core.write.commit.Claims;
 import dev.ledgerline.core.write.commit.CommitRequest;
 import dev.ledgerline.core.write.commit.Committer;
+import dev.ledgerline.core.write.commit.Erasures;
 import dev.ledgerline.core.write.commit.SpareKeeping;
 import dev.ledgerline.core.write.merge.MergeTracker;
 import java.util.List;
@@ -189,6 +190,10 @@ public final class Leader {
 
     Claims claims() {
         return claims;
+    }
+
+    Erasures erasures(String tableId) {
+        return new Erasures(table, tableId);
     }
 
     public Pins pins() {

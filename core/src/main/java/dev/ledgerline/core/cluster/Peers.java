@@ -70,6 +70,11 @@ public interface Peers {
         return false;
     }
 
+    /** Has the peer run {@link Ledger#dropCaches}. Returns false if it fails to, or is another process than {@code asked}. */
+    default boolean dropCaches(String address, String table, long asked, long asker, long beforeSlot) {
+        return false;
+    }
+
     /** See {@link Members.Line}. */
     default CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
         return CompletableFuture.completedFuture(Optional.empty());

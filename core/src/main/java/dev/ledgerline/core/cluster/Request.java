@@ -8,6 +8,7 @@ import dev.ledgerline.api.UpkeepStatus;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.log.Claim;
+import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.ForgottenPaths;
 import dev.ledgerline.core.log.snapshot.Findings;
@@ -46,6 +47,10 @@ public sealed interface Request {
 
         static Answer of(CommitResult commit) {
             return new Answer(commit.version(), null, null, commit.skipped());
+        }
+
+        static Answer of(boolean isDone) {
+            return of(isDone ? 0 : NOTHING);
         }
 
         static Answer ofJob(@Nullable RunId job) {
@@ -291,6 +296,49 @@ public sealed interface Request {
         public Answer answer(Leader leader) {
             leader.claims().finish(id);
             return Answer.of(NOTHING);
+        }
+    }
+
+    /** This and the next five are the steps of {@link Erasures}. One that is not taken is answered with {@link #NOTHING}. */
+    record GiveUpEarlier(String tableId) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.erasures(tableId).giveUpEarlier());
+        }
+    }
+
+    record Expire(String tableId, long version) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.erasures(tableId).expire(version).orElse(NOTHING));
+        }
+    }
+
+    record Conceal(String tableId, List<RunId> replaced, List<Claim> concealed) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.erasures(tableId).conceal(replaced, concealed));
+        }
+    }
+
+    record ReplaceKeys(String tableId, RunId replaced, DatedRun keys) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.erasures(tableId).replaceKeys(replaced, keys));
+        }
+    }
+
+    record RaiseHorizon(String tableId, long slot) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.erasures(tableId).raiseHorizon(slot));
+        }
+    }
+
+    record RaiseFloor(String tableId, long slot, long version) implements Request {
+        @Override
+        public Answer answer(Leader leader) {
+            return Answer.of(leader.erasures(tableId).raiseFloor(slot, version));
         }
     }
 

@@ -74,7 +74,8 @@ public final class Translation implements OldFormats {
                         List.of(),
                         List.of(),
                         null,
-                        Map.of()));
+                        Map.of(),
+                        0));
     }
 
     private static Identity identity(Stored.Identity old) {

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param madeMillis when a tombstone was made, and null for all others
  * @param heldUntilMillis until when a second copy of a tombstone's deletes may land. Null if none can
+ * @param concealedSlot at which an erasure put hashes in the place of its paths. Null while it has the paths themselves
  */
 public record Claim(
         @Tag("r") RunRef ref,
         @Tag("s") Status status,
         @Tag("t") @Nullable Long madeMillis,
-        @Tag("h") @Nullable Long heldUntilMillis) {
+        @Tag("h") @Nullable Long heldUntilMillis,
+        @Tag("c") @Nullable Long concealedSlot) {
     public enum Status {
         /** One vacuum may be deleting the files, and drops the claim when it is done. */
         @Tag("owned")
@@ -31,11 +33,15 @@ public record Claim(
     }
 
     public Claim(RunRef ref, Status status) {
-        this(ref, status, null, null);
+        this(ref, status, null, null, null);
     }
 
     public static Claim tombstone(RunRef paths, long nowMillis) {
-        return new Claim(paths, Status.TOMBSTONE, nowMillis, null);
+        return new Claim(paths, Status.TOMBSTONE, nowMillis, null, null);
+    }
+
+    public boolean isConcealed() {
+        return concealedSlot != null;
     }
 
     public boolean isTombstone() {

@@ -431,6 +431,13 @@ public sealed interface Entry {
     @Tag("unpin")
     record Unpinned(@Tag("i") String id) implements Entry {}
 
+    /**
+     * An erasure gives up the versions before this one. No row of theirs comes back, and vacuum takes their files as soon as
+     * no pin or merge holds them.
+     */
+    @Tag("erase")
+    record Erased(@Tag("v") long version) implements Entry {}
+
     /** From here on, these are all the tags. Each keeps its version and the later ones, whatever the retention. */
     @Tag("tags")
     record Tagged(@Tag("t") Map<String, Long> tags) implements Entry {}

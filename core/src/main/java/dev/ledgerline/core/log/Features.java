@@ -31,9 +31,12 @@ public record Features(
     /** For writers: every entry under the imported root has a spare, and a new one needs it. */
     private static final String SPARES = "spares";
 
+    /** For readers: the log has an {@link Entry.Erased}, and claims may be concealed. */
+    private static final String ERASURES = "erasures";
+
     /** Those that this release knows. */
     private static final Set<String> KNOWN =
-            Set.of(EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES);
+            Set.of(EntryChecksum.FEATURE, DeletionVector.FEATURE, KEYS, FORGOTTEN_PATHS, TOKEN_PATHS, SPARES, ERASURES);
 
     public static final Features NONE = new Features(List.of(), List.of());
 
@@ -66,6 +69,13 @@ public record Features(
         Features next = new Features(readers, with(writers, EntryChecksum.FEATURE, entries, entry -> true));
         return Stream.concat(Stream.of(new Entry.FeaturesRequired(next)), next.announcedFor(entries).stream())
                 .toList();
+    }
+
+    public Features withErasures() {
+        return readers.contains(ERASURES)
+                ? this
+                : new Features(
+                        Stream.concat(readers.stream(), Stream.of(ERASURES)).toList(), writers);
     }
 
     /** Whether an entry of the table has ever stated its file's checksum. */

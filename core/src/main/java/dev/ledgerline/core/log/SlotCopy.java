@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 public record SlotCopy(Milestone sent, long ordinal, long tenure, Milestone confirmed) {
     private static final Pattern NAME = Pattern.compile("(.+)-copy-t(\\d{1,12})-([0-9a-f]{16})-after-(.+)");
 
-    static Optional<SlotCopy> parse(String objectName) {
+    public static Optional<SlotCopy> parse(String objectName) {
         Matcher name = NAME.matcher(objectName);
         if (!name.matches()) {
             return Optional.empty();

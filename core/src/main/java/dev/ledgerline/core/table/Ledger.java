@@ -26,6 +26,7 @@ import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
+import dev.ledgerline.core.upkeep.erasure.MemberCaches;
 import dev.ledgerline.core.upkeep.pack.Census;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import dev.ledgerline.core.upkeep.vacuum.VacuumLag;
@@ -70,6 +71,7 @@ public final class Ledger implements AutoCloseable {
     private final StoreContact contact;
     private final RetentionClock clock;
     private final PeerRequests peerRequests;
+    private final MemberCaches caches;
     private final Resignation resignation;
 
     public Ledger(Store root, Resources resources, Peers peers) {
@@ -107,6 +109,7 @@ public final class Ledger implements AutoCloseable {
         this.leases = new TableLeases(tables, schedule);
         this.ballast = new BallastKeeper(root, resources.platform(), tables);
         this.peerRequests = new PeerRequests(tables, members, peers);
+        this.caches = new MemberCaches(members, peers, resources);
         this.resignation = new Resignation(resources, tables, new ChangeNotes(root));
         this.contact = new StoreContact(root, resources.platform(), tables, probe);
     }
@@ -252,6 +255,21 @@ public final class Ledger implements AutoCloseable {
     /** Answers {@link Peers#slotsAfter}. */
     public byte[] slotsAfter(String table, Feed.Question question) {
         return peerRequests.slotsAfter(table, question);
+    }
+
+    /** For an erasure of one of the tables. */
+    public MemberCaches caches() {
+        return caches;
+    }
+
+    /** Answers {@link Peers#dropCaches}. */
+    public boolean dropCaches(String table, long asked, long asker, long beforeSlot) {
+        boolean isMeant = members.accepts(asked, asker);
+        if (isMeant) {
+            OpenTable open = tables.peek(table);
+            caches.dropHere(open == null ? null : open.log(), beforeSlot);
+        }
+        return isMeant;
     }
 
     /** A task for a worker. Tables take turns. */

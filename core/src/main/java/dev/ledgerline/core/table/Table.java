@@ -4,6 +4,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
+import dev.ledgerline.api.ErasureStep;
 import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.LedgerlineException;
@@ -37,6 +38,8 @@ import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.TableResolver.Served;
+import dev.ledgerline.core.upkeep.erasure.Erasure;
+import dev.ledgerline.core.upkeep.erasure.MemberCaches;
 import dev.ledgerline.core.upkeep.fill.KeylessRows;
 import dev.ledgerline.core.upkeep.vacuum.Vacuum;
 import dev.ledgerline.core.write.commit.Handles;
@@ -481,6 +484,21 @@ public final class Table {
                 Ballast.forFreeing(on.shared().root()),
                 on.shared().router(),
                 on.shared().recovery());
+    }
+
+    /** @param patience how long each step waits for others who hold an earlier version */
+    public Erasure erasure(MemberCaches caches, Duration patience) {
+        Served on = resolver.resolvedOnce();
+        return new Erasure(
+                on.table(),
+                on.shared().router(),
+                on.shared().recovery(),
+                vacuum(),
+                caches,
+                patience,
+                author -> commit(
+                        Change.EMPTY,
+                        CommitOptions.NONE.withOperation(ErasureStep.OPERATION).withAuthor(author)));
     }
 
     TableLog log() {

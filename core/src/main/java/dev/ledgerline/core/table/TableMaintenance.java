@@ -19,6 +19,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.upkeep.cleanup.Cleaner;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
+import dev.ledgerline.core.upkeep.erasure.MissedErasures;
 import dev.ledgerline.core.upkeep.prefetch.IndexReporter;
 import dev.ledgerline.core.upkeep.prefetch.RunKeeper;
 import dev.ledgerline.core.upkeep.vacuum.Vacuum;
@@ -56,6 +57,7 @@ final class TableMaintenance {
     private final Recovery recovery;
     private final RunKeeper keeper;
     private final IndexReporter reporter;
+    private final MissedErasures missedErasures;
     private final boolean hasPeers;
     private final Activity activity;
     private final Lock auditing;
@@ -92,6 +94,7 @@ final class TableMaintenance {
         this.recovery = recovery;
         this.keeper = keeper;
         this.reporter = reporter;
+        this.missedErasures = new MissedErasures(table);
         this.hasPeers = !peers.self().isEmpty();
         this.auditedNanos = table.storage().platform().nanoTime();
     }
@@ -156,6 +159,7 @@ final class TableMaintenance {
         round("following", () -> {
             feed.retry();
             TableState state = table.served(table.head().current());
+            missedErasures.clearIfDue(state);
             // Only the sequencer can publish a way around damage.
             if (state.upkeep().hasDiverged() && hasPeers) {
                 router.takeOver(state, "a way around damage must be published");

@@ -425,6 +425,11 @@ final class Cluster implements AutoCloseable {
             }
         }
 
+        @Override
+        public boolean dropCaches(String peer, String table, long asked, long asker, long beforeSlot) {
+            return hearsPings && at(peer).dropCaches(table, asked, asker, beforeSlot);
+        }
+
         private Ledger at(String peer) {
             if (aliases.containsKey(peer)) {
                 return aliases.get(peer).ledger;

@@ -109,7 +109,7 @@ public final class WriteNotes {
     }
 
     /** Empty only if no more follow, however many files of users lie among them. */
-    private List<String> notesAfter(String startAfter, int limit) {
+    public List<String> notesAfter(String startAfter, int limit) {
         List<String> names = folder.list(PREFIX, startAfter, limit);
         while (!names.isEmpty() && names.stream().noneMatch(NoteNames::isNote)) {
             names = folder.list(PREFIX, names.get(names.size() - 1), limit);

@@ -23,7 +23,7 @@ final class RewriteFlags {
     }
 
     static String describe(RewriteReport report, String change) {
-        if (report.matchedRows() + report.insertedRows() == 0) {
+        if (report.changesNothing()) {
             return "No row matched. The table is unchanged at version " + report.version() + ".";
         }
         return "Version %s: %s. Rewrote %s of %s."

@@ -56,7 +56,12 @@ public record LocalFile(
         return held;
     }
 
-    static List<ParquetFile> open(List<LocalFile> files) {
+    /** The same file, read as if it had no deletion vector. */
+    public LocalFile withDeletedRows() {
+        return new LocalFile(entry.withDeletionVector(null), path, location, rows);
+    }
+
+    public static List<ParquetFile> open(List<LocalFile> files) {
         return ParquetFile.open(paths(files), locations(files));
     }
 

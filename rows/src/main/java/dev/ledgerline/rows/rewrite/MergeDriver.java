@@ -94,6 +94,13 @@ final class MergeDriver {
         });
     }
 
+    /** Like {@link #change}, in one attempt that reads exactly {@code version}. */
+    PreparedMerge changeAt(long version, Task.Own own, String where, Work work) {
+        TableInfo read = withSameColumns(table.describe(At.version(version)));
+        MergeInfo opened = table.openMerge(request(read, where, work, () -> {}).withReadVersion(version));
+        return complete(own, read, opened, work, staging -> {});
+    }
+
     /**
      * @param where is asked at each attempt, since key sets expire
      * @param workOn makes the work, given the name in the store of the source that {@code own} has
@@ -154,6 +161,12 @@ final class MergeDriver {
 
     /** @param share runs first if workers are to take part */
     private MergeInfo open(TableInfo read, String where, Work work, Runnable share) {
+        MergeRequest request = request(read, where, work, share);
+        // Packing may have moved the files since, and yields only from the opening on.
+        return table.openMerge(read.definition().packsInTurns() ? request : request.withReadVersion(read.version()));
+    }
+
+    private MergeRequest request(TableInfo read, String where, Work work, Runnable share) {
         int tasks = options.tasks() != 0
                 ? options.tasks()
                 : countTasks(PlanRequest.where(where).at(At.version(read.version())));
@@ -161,9 +174,7 @@ final class MergeDriver {
         if (isShared) {
             share.run();
         }
-        // Packing may have moved the files since, and yields only from the opening on.
-        MergeRequest request = MergeRequest.of(where, tasks);
-        return table.openMerge((read.definition().packsInTurns() ? request : request.withReadVersion(read.version()))
+        return MergeRequest.of(where, tasks)
                 .withIsolation(options.serializable() ? MergeRequest.SERIALIZABLE : null)
                 .withWork(isShared ? work.toJson() : null)
                 .withOperation(work.operation())
@@ -171,7 +182,7 @@ final class MergeDriver {
                         work instanceof Work.Upsert upsert
                                 ? MergeKey.of(upsert.keys())
                                 : work instanceof Work.Update ? MergeKey.OF_UPDATE : null)
-                .withAuthor(options.author()));
+                .withAuthor(options.author());
     }
 
     private PreparedMerge complete(

@@ -17,9 +17,7 @@ record PreparedMerge(
     /** Commits it unless it changes no row, and closes it. */
     RewriteReport commit() {
         try {
-            return report.matchedRows() + report.insertedRows() == 0
-                    ? report
-                    : report.at(merge.commit(storedAfter, byRow));
+            return report.changesNothing() ? report : report.at(merge.commit(storedAfter, byRow));
         } finally {
             close();
         }

@@ -16,6 +16,11 @@ public record RewriteReport(
         long deletedRows,
         long insertedRows,
         int tasks) {
+    /** An erasure may rewrite a file for the sake of rows that were deleted before. */
+    public boolean changesNothing() {
+        return matchedRows + insertedRows + rewrittenFiles == 0;
+    }
+
     RewriteReport at(long committed) {
         return new RewriteReport(
                 committed, plannedFiles, rewrittenFiles, matchedRows, deletedRows, insertedRows, tasks);

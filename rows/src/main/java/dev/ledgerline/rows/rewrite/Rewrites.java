@@ -154,7 +154,7 @@ public final class Rewrites {
         return staged;
     }
 
-    private static Instant now() {
+    static Instant now() {
         return Instant.now().truncatedTo(ChronoUnit.MICROS);
     }
 

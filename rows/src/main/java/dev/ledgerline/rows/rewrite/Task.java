@@ -15,6 +15,7 @@ import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.MergeClient;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.parquet.ParquetFile;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -159,7 +162,10 @@ public final class Task {
             task.upsert(upsert, task.sourceOf(upsert, own), number, merge.tasks());
         } else {
             boolean isChecked = own.rule() != null && own.table().equals(task.table);
-            task.rewrite(isChecked ? Objects.requireNonNull(own.rule()) : task.ruleOf(work, table.name()), number);
+            RowRule rule = isChecked ? Objects.requireNonNull(own.rule()) : task.ruleOf(work, table.name());
+            task.forEachBatch(
+                    number,
+                    work instanceof Work.Erase ? files -> task.erase(rule, files) : files -> task.change(rule, files));
             if (work instanceof Work.Overwrite overwrite && number == merge.tasks() - 1) {
                 task.insert(task.sourceOf(overwrite, own));
             }
@@ -172,6 +178,8 @@ public final class Task {
             return new UpdateRule(engine, tableName, table, update);
         } else if (work instanceof Work.Overwrite overwrite) {
             return DeleteRule.of(engine, tableName, table, overwrite.where(), overwrite.now());
+        } else if (work instanceof Work.Erase erase) {
+            return DeleteRule.of(engine, tableName, table, erase.where(), erase.now());
         }
         Work.Delete delete = (Work.Delete) work;
         return DeleteRule.of(engine, tableName, table, delete.where(), delete.now());
@@ -194,7 +202,7 @@ public final class Task {
 
     private void upsert(Work.Upsert work, Path source, int number, int tasks) {
         UpsertRule rule = new UpsertRule(engine, table, work, source);
-        rewrite(rule, number);
+        forEachBatch(number, files -> change(rule, files));
         rowsReliedOn = rule.rowsReliedOn();
         if (number < tasks - 1) {
             staging.put("matched-" + number, rule.matchedRows());
@@ -212,28 +220,64 @@ public final class Task {
         insertedRows = store(FileWriter.requireRows(writer.write(rule.unmatched()), newRows));
     }
 
-    private void rewrite(RowRule rule, int number) {
-        forEachBatch(number, files -> {
-            String matches = rule.matches(FileScan.withFileNumbers(engine, table, files));
-            List<Integer> touched = engine.list(
-                    "SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(FileScan.FILE_NUMBER, matches),
-                    row -> row.getInt(1));
-            Map<Integer, DataFile> marked = new Marking(engine, table).mark(files, matches);
-            if (!marked.isEmpty()) {
-                List<Integer> numbers = List.copyOf(marked.keySet());
-                writeChanged(
-                        rule,
-                        numbers.stream().map(files::get).toList(),
-                        "(" + FileScan.ofFiles(matches, numbers) + ")");
-                added.addAll(marked.values());
+    private void change(RowRule rule, List<LocalFile> files) {
+        String matches = rule.matches(FileScan.withFileNumbers(engine, table, files));
+        List<Integer> touched = filesOf(matches);
+        Map<Integer, DataFile> marked = new Marking(engine, table).mark(files, matches);
+        if (!marked.isEmpty()) {
+            List<Integer> numbers = List.copyOf(marked.keySet());
+            writeChanged(
+                    rule, numbers.stream().map(files::get).toList(), "(" + FileScan.ofFiles(matches, numbers) + ")");
+            added.addAll(marked.values());
+        }
+        rewrite(
+                rule,
+                files,
+                touched.stream().filter(file -> !marked.containsKey(file)).toList(),
+                matches);
+    }
+
+    /** Rewrites each file that holds a match, deleted or not. One without rows goes too, since its folder may be named after a value. */
+    private void erase(RowRule rule, List<LocalFile> files) {
+        String matches = rule.matches(FileScan.withFileNumbers(engine, table, files));
+        List<Integer> touched = filesOf(matches);
+        rewrite(rule, files, touched, matches);
+
+        List<LocalFile> others = new ArrayList<>(files);
+        others.removeAll(touched.stream().map(files::get).collect(Collectors.toSet()));
+        List<LocalFile> marked =
+                others.stream().filter(file -> file.entry().deletedRows() > 0).toList();
+        if (!marked.isEmpty()) {
+            String hidden = rule.matches(FileScan.withFileNumbers(
+                    engine,
+                    table,
+                    marked.stream().map(LocalFile::withDeletedRows).toList()));
+            for (List<Integer> group : rewrittenTogether(filesOf(hidden), marked)) {
+                List<LocalFile> holders = group.stream().map(marked::get).toList();
+                store(writer.rewrite(holders, 0, scan -> scan));
+                holders.forEach(file -> removed.add(file.entry().path()));
             }
-            List<Integer> others =
-                    touched.stream().filter(file -> !marked.containsKey(file)).toList();
-            for (List<Integer> group : rewrittenTogether(others, files)) {
-                rewrite(rule, group.stream().map(files::get).toList(), "(" + FileScan.ofFiles(matches, group) + ")");
-            }
-            engine.execute("DROP TABLE " + matches);
-        });
+            engine.execute("DROP TABLE " + hidden);
+        }
+        if (!table.partitionBy().isEmpty()) {
+            List<ParquetFile> footers = LocalFile.open(others);
+            IntStream.range(0, others.size())
+                    .filter(i -> footers.get(i).rows() == 0)
+                    .forEach(i -> removed.add(others.get(i).entry().path()));
+        }
+    }
+
+    private List<Integer> filesOf(String matches) {
+        return engine.list(
+                "SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(FileScan.FILE_NUMBER, matches), row -> row.getInt(1));
+    }
+
+    /** Rewrites the files of these numbers, and drops the table of matches. */
+    private void rewrite(RowRule rule, List<LocalFile> files, List<Integer> numbers, String matches) {
+        for (List<Integer> group : rewrittenTogether(numbers, files)) {
+            rewrite(rule, group.stream().map(files::get).toList(), "(" + FileScan.ofFiles(matches, group) + ")");
+        }
+        engine.execute("DROP TABLE " + matches);
     }
 
     /** Writes only what becomes of the matches, for files that stay. */

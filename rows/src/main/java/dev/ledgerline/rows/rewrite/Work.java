@@ -3,6 +3,7 @@ package dev.ledgerline.rows.rewrite;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.ErasureStep;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.rows.source.GivenFields;
 import java.time.Instant;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Work.Upsert.class, name = "merge"),
     @JsonSubTypes.Type(value = Work.Overwrite.class, name = "overwrite"),
     @JsonSubTypes.Type(value = Work.Update.class, name = "update"),
-    @JsonSubTypes.Type(value = Work.Delete.class, name = "delete")
+    @JsonSubTypes.Type(value = Work.Delete.class, name = "delete"),
+    @JsonSubTypes.Type(value = Work.Erase.class, name = ErasureStep.OPERATION)
 })
 sealed interface Work {
     String KIND = "rows";
@@ -62,6 +64,9 @@ sealed interface Work {
      * @param now what {@code now()} means in the condition, whenever a task runs
      */
     record Delete(String where, Instant now) implements Work {}
+
+    /** Like {@link Delete}, and leaves no file that holds such a row, even behind a deletion vector. */
+    record Erase(String where, Instant now) implements Work {}
 
     static boolean isDescribedBy(@Nullable JsonNode json) {
         return json != null && json.has(KIND);

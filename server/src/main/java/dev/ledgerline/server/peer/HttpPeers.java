@@ -253,6 +253,27 @@ public final class HttpPeers implements Peers, AutoCloseable {
     }
 
     @Override
+    public boolean dropCaches(String address, String table, long asked, long asker, long beforeSlot) {
+        Request request = newRequest(
+                        address,
+                        table,
+                        PeerRoutes.CACHES + "?asked=" + asked + "&asker=" + asker + "&before=" + beforeSlot)
+                .method(HttpMethod.DELETE)
+                .tag(PeerRoutes.CACHES)
+                .timeout(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        try {
+            return awaitUnless(() -> !isAlive(address), new CompletableResponseListener(request).send(), IDLE_TIMEOUT)
+                            .getStatus()
+                    == 204;
+        } catch (ExecutionException | TimeoutException e) {
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    @Override
     public CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
         Request request = authorized(address + MemberRoutes.GREETING + "?asked=" + asked + "&asker=" + asker)
                 .tag(MemberRoutes.GREETING)

@@ -27,6 +27,7 @@ public final class PeerRoutes {
 
     static final String SLOTS = "/slots";
     static final String PROOF = "/proof";
+    static final String CACHES = "/caches";
 
     /** In a reply to a question for slots, names the further questions that its sender takes. */
     static final String OFFERS_HEADER = "Ledgerline-Offers";
@@ -76,7 +77,25 @@ public final class PeerRoutes {
                         "peerProof",
                         "GET " + TABLES + "{table}" + PROOF + "?term&after&proof",
                         Role.ADMIN,
-                        exchange -> answer(exchange, true)));
+                        exchange -> answer(exchange, true)),
+                Route.of(
+                        "peerCaches",
+                        "DELETE " + TABLES + "{table}" + CACHES + "?asked&asker&before",
+                        Role.ADMIN,
+                        this::dropCaches));
+    }
+
+    private void dropCaches(Exchange exchange) {
+        Parameters query = exchange.query();
+        long asked = query.number("asked", Long.MIN_VALUE, Long.MAX_VALUE);
+        long asker = query.number("asker", Long.MIN_VALUE, Long.MAX_VALUE);
+        long beforeSlot = query.number("before");
+        exchange.runIn(lane, () -> {
+            if (!ledger.dropCaches(exchange.table(), asked, asker, beforeSlot)) {
+                throw LedgerlineException.notFound("This is another coordinator than was meant.");
+            }
+            exchange.sendNoContent();
+        });
     }
 
     private void answer(Exchange exchange, boolean isForProof) {

@@ -18,7 +18,11 @@ record UpkeepRoutes(Tables tables, Admission lanes) {
                 Route.of("checkpoint", "POST /v1/tables/{table}/checkpoints?full", Role.ADMIN, this::checkpoint),
                 Route.of("verify", "POST /v1/tables/{table}/verify", Role.ADMIN, this::verify),
                 Route.of("vacuum", "POST /v1/tables/{table}/vacuum?dryRun", Role.ADMIN, this::vacuum));
-        return Stream.concat(onRequest, new PackingRoutes(tables, lanes).routes().stream())
+        return Stream.of(
+                        onRequest,
+                        new ErasureRoutes(tables, lanes).routes().stream(),
+                        new PackingRoutes(tables, lanes).routes().stream())
+                .flatMap(routes -> routes)
                 .toList();
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,13 @@ final class CacheFiles {
                 .filter(holder -> holder.startsWith(prefix))
                 .toList()
                 .forEach(holder -> hold(holder, Set.of()));
+    }
+
+    Set<String> heldBy(String prefix) {
+        return ownersByHolder.entrySet().stream()
+                .filter(holder -> holder.getKey().startsWith(prefix))
+                .flatMap(holder -> holder.getValue().stream())
+                .collect(Collectors.toSet());
     }
 
     boolean isHeld(String owner) {

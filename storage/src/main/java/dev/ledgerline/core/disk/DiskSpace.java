@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
@@ -122,6 +123,14 @@ final class DiskSpace {
 
     synchronized void release(String prefix) {
         cacheFiles.release(prefix);
+    }
+
+    synchronized Set<String> heldBy(String prefix) {
+        return cacheFiles.heldBy(prefix);
+    }
+
+    synchronized List<CacheFile> cacheFiles() {
+        return cacheFiles.files();
     }
 
     synchronized boolean isHeld(String owner) {

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +134,16 @@ public final class LocalDisk implements AutoCloseable {
     /** Ends the holds of all holders whose names start with {@code prefix}. */
     public void release(String prefix) {
         space.release(prefix);
+    }
+
+    /** The owners that those holders hold whose names start with {@code prefix}. */
+    public Set<String> heldBy(String prefix) {
+        return space.heldBy(prefix);
+    }
+
+    /** Deletes the cache files but for those whose owner {@code stays}. A file without one has the empty string. */
+    public void evictUnless(Predicate<String> stays) {
+        space.cacheFiles().stream().filter(file -> !stays.test(file.owner())).forEach(CacheFile::delete);
     }
 
     public boolean isHeld(String owner) {

@@ -207,6 +207,20 @@ public final class Members {
                 .toList();
     }
 
+    /** The others that the store lists now or listed before, dead or alive. */
+    public List<Listed> everyListed() {
+        if (!address.get().isEmpty()) {
+            list();
+        }
+        return others.values().stream().map(other -> other.listed).toList();
+    }
+
+    /** The addresses of those who answer, and do not read format 5. */
+    public List<String> livingOfRelease04() {
+        List<String> older = roster.isSwitched() ? List.of() : roster.ofRelease04();
+        return alive().stream().map(Member::address).filter(older::contains).toList();
+    }
+
     public void noteMissedRollCall(Listed listed) {
         Other other = others.get(listed.id);
         if (other != null) {

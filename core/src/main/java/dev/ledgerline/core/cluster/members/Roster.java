@@ -34,10 +34,14 @@ final class Roster {
     }
 
     void add(long id, String address) {
-        if (!new FormatMark(root).exists()) {
+        if (!isSwitched()) {
             Envelope.WITNESS.create(root, nameOf(id) + READS_FORMAT_5, "");
         }
         Envelope.WITNESS.create(root, nameOf(id), address);
+    }
+
+    boolean isSwitched() {
+        return new FormatMark(root).exists();
     }
 
     void remove(long id) {

@@ -75,7 +75,7 @@ public final class CompactionPolicy {
                 .toList();
         Duration retention = retention(shelf, state.definition());
         List<List<DatedRun>> jobs = new ArrayList<>();
-        for (List<DatedRun> bucket : buckets(shelf, stored, state.definition(), nowMillis)) {
+        for (List<DatedRun> bucket : buckets(shelf, stored, state, nowMillis)) {
             DatedRun first = bucket.get(0);
             boolean closed = !first.hasExpired(retention, nowMillis)
                     && bucketOf(shelf, first.newestMillis(), retention) < bucketOf(shelf, nowMillis, retention);
@@ -113,18 +113,20 @@ public final class CompactionPolicy {
 
     /** The merges that rewrite all of {@code runs}. */
     public static List<List<DatedRun>> everyWindow(
-            RecordKind shelf, List<DatedRun> runs, TableDefinition table, long nowMillis) {
-        return buckets(shelf, runs, table, nowMillis).stream()
+            RecordKind shelf, List<DatedRun> runs, TableState state, long nowMillis) {
+        return buckets(shelf, runs, state, nowMillis).stream()
                 .flatMap(bucket -> windows(bucket, run -> run.ref().rows(), LARGEST_RECORD_RUN_ROWS).stream())
                 .toList();
     }
 
-    /** Groups runs of records whose times are close enough to expire together. The expired ones are one group. */
+    /** Groups runs of records whose times are close enough to expire together. The expired ones are one group, and so are the erased. */
     public static Collection<List<DatedRun>> buckets(
-            RecordKind shelf, List<DatedRun> runs, TableDefinition table, long nowMillis) {
-        Duration retention = retention(shelf, table);
+            RecordKind shelf, List<DatedRun> runs, TableState state, long nowMillis) {
+        Duration retention = retention(shelf, state.definition());
         Function<DatedRun, Long> bucket =
-                run -> run.hasExpired(retention, nowMillis) ? -1 : bucketOf(shelf, run.newestMillis(), retention);
+                run -> shelf == RecordKind.REMOVALS && state.upkeep().hasErased(run)
+                        ? -2
+                        : run.hasExpired(retention, nowMillis) ? -1 : bucketOf(shelf, run.newestMillis(), retention);
         return runs.stream()
                 .collect(Collectors.groupingBy(bucket, TreeMap::new, Collectors.toList()))
                 .values();

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.log.replay;
 
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.KeyRows;
@@ -97,7 +96,7 @@ public final class Relayout {
 
     /** Stores what {@code state} holds only in the log's tail: inline adds, inline removal records and receipts. */
     public static Relayout foldingTail(Storage storage, TableState state, long bornSlot) {
-        return foldingTail(storage, state.layout(), state.definition(), bornSlot);
+        return foldingTail(storage, state.layout(), state, bornSlot);
     }
 
     /** Like the other, but leaves out the tail of {@code earlier}, whose fold must be applied first. */
@@ -123,10 +122,10 @@ public final class Relayout {
                         .toList(),
                 0,
                 null);
-        return foldingTail(storage, since, state.definition(), bornSlot);
+        return foldingTail(storage, since, state, bornSlot);
     }
 
-    private static Relayout foldingTail(Storage storage, Layout layout, TableDefinition definition, long bornSlot) {
+    private static Relayout foldingTail(Storage storage, Layout layout, TableState state, long bornSlot) {
         List<LiveRun> adds = layout.files().inline();
         List<DatedRun> removals =
                 layout.removals().stream().filter(run -> run.ref().isInline()).toList();
@@ -138,7 +137,7 @@ public final class Relayout {
             writes.add(() -> files.set(Rewrite.merging(storage, adds, bornSlot, Cores.Priority.BULK)));
         }
         long nowMillis = storage.resources().clock().nowMillis();
-        for (List<DatedRun> bucket : CompactionPolicy.buckets(RecordKind.REMOVALS, removals, definition, nowMillis)) {
+        for (List<DatedRun> bucket : CompactionPolicy.buckets(RecordKind.REMOVALS, removals, state, nowMillis)) {
             writes.add(() ->
                     records.add(mergeRecords(storage, RecordKind.REMOVALS, bucket, bornSlot, Cores.Priority.BULK)));
         }

@@ -131,6 +131,16 @@ public final class Versions {
         }
     }
 
+    /** For a write that would bring rows of {@code version} back, or keep them. */
+    public static void requireUnerased(TableState head, long version) {
+        if (version < head.upkeep().erasedVersion()) {
+            throw new LedgerlineException(
+                    ErrorCode.VERSION_EXPIRED,
+                    "An erasure has given up the versions before %d, and this write rests on version %d. Nothing was written."
+                            .formatted(head.upkeep().erasedVersion(), version));
+        }
+    }
+
     /** A search reads a dozen slots in turn, so the oldest version that one found retained answers for later ones. */
     private boolean hasExpired(TableState head, long version) {
         long cutoffMillis = cutoffMillis(head);
@@ -354,6 +364,7 @@ public final class Versions {
                 ErrorCode.VERSION_EXPIRED,
                 what + " is older than the table's retention of "
                         + Periods.text(head.definition().retention())
+                        + (head.upkeep().erasedVersion() > 0 ? ", or than its last erasure" : "")
                         + ", or than its recovery. Read a newer version.");
     }
 }

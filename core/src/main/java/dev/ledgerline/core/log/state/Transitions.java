@@ -172,6 +172,8 @@ public final class Transitions {
             return state.withUpkeep(upkeep.adopting(adopted.columns()));
         } else if (entry instanceof Entry.Tagged tagged) {
             return state.withUpkeep(upkeep.withTags(tagged.tags()));
+        } else if (entry instanceof Entry.Erased erased) {
+            return state.withUpkeep(upkeep.erased(erased.version()));
         } else if (entry instanceof Entry.Pinned pin) {
             return state.withUpkeep(upkeep.withPins(plus(upkeep.pins(), List.of(pin))));
         } else if (entry instanceof Entry.Unpinned released) {

@@ -1,8 +1,10 @@
 package dev.ledgerline.core.log.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.log.AdoptedColumn;
 import dev.ledgerline.core.log.Cleanup;
+import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.run.RunId;
 import java.util.Collection;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param adopted the columns that are indexed because plans use them
  * @param divergedSlot after which this process's layout is not the log's, having avoided damage; null in every root
  * @param tags the named versions
+ * @param erasedVersion that of the last {@link Entry.Erased}, or 0
  */
 public record Upkeep(
         @Tag("v") long checkpointVersion,
@@ -35,8 +38,12 @@ public record Upkeep(
         @Tag("p") List<Entry.Pinned> pins,
         @Tag("a") List<AdoptedColumn> adopted,
         @Tag("y") @Nullable Long divergedSlot,
-        @Tag("t") Map<String, Long> tags) {
-    static final Upkeep NONE = new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), List.of(), List.of(), null, Map.of());
+        @Tag("t") Map<String, Long> tags,
+
+        @Tag("e") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long erasedVersion) {
+    static final Upkeep NONE =
+            new Upkeep(0, 0, Cleanup.NONE, 0, -1, List.of(), List.of(), List.of(), null, Map.of(), 0);
 
     public Upkeep {
         adopted = Objects.requireNonNullElse(adopted, List.of());
@@ -56,6 +63,11 @@ public record Upkeep(
                 .toList();
     }
 
+    /** Whether an erasure has given up every version that lists a file of these removal records. */
+    public boolean hasErased(DatedRun removals) {
+        return erasedVersion > 0 && removals.newestVersion() <= erasedVersion;
+    }
+
     public boolean hasDiverged() {
         return divergedSlot != null;
     }
@@ -73,7 +85,8 @@ public record Upkeep(
                         pins,
                         adopted,
                         divergedSlot,
-                        tags);
+                        tags,
+                        erasedVersion);
     }
 
     public Upkeep divergedAt(long slot) {
@@ -93,7 +106,8 @@ public record Upkeep(
                 pins,
                 adopted,
                 divergedSlot,
-                tags);
+                tags,
+                erasedVersion);
     }
 
     Upkeep withPins(List<Entry.Pinned> next) {
@@ -107,7 +121,8 @@ public record Upkeep(
                 next,
                 adopted,
                 divergedSlot,
-                tags);
+                tags,
+                erasedVersion);
     }
 
     Upkeep adopting(List<AdoptedColumn> next) {
@@ -121,7 +136,8 @@ public record Upkeep(
                 pins,
                 next,
                 divergedSlot,
-                tags);
+                tags,
+                erasedVersion);
     }
 
     Upkeep withTags(Map<String, Long> next) {
@@ -135,7 +151,8 @@ public record Upkeep(
                 pins,
                 adopted,
                 divergedSlot,
-                next);
+                next,
+                erasedVersion);
     }
 
     Upkeep converged() {
@@ -144,7 +161,8 @@ public record Upkeep(
 
     Upkeep forNewTable(long slot) {
         Cleanup unthinned = new Cleanup(cleanup.horizonSlot(), cleanup.floorSlot(), cleanup.floorVersion(), 0);
-        return new Upkeep(0, slot, unthinned, 0, repairedSlot, damaged, pins, adopted, divergedSlot, tags);
+        return new Upkeep(
+                0, slot, unthinned, 0, repairedSlot, damaged, pins, adopted, divergedSlot, tags, erasedVersion);
     }
 
     public Upkeep announced(Cleanup next) {
@@ -158,7 +176,8 @@ public record Upkeep(
                 pins,
                 adopted,
                 divergedSlot,
-                tags);
+                tags,
+                erasedVersion);
     }
 
     Upkeep vacuumed(long version) {
@@ -173,7 +192,23 @@ public record Upkeep(
                 pins,
                 adopted,
                 divergedSlot,
-                tags);
+                tags,
+                erasedVersion);
+    }
+
+    Upkeep erased(long version) {
+        return new Upkeep(
+                checkpointVersion,
+                checkpointSlot,
+                cleanup,
+                vacuumedVersion,
+                repairedSlot,
+                damaged,
+                pins,
+                adopted,
+                divergedSlot,
+                tags,
+                version);
     }
 
     Upkeep repaired(long slot) {
@@ -187,7 +222,8 @@ public record Upkeep(
                 pins,
                 adopted,
                 divergedSlot,
-                tags);
+                tags,
+                erasedVersion);
     }
 
     private Upkeep withDivergedSlot(@Nullable Long slot) {
@@ -201,6 +237,7 @@ public record Upkeep(
                 pins,
                 adopted,
                 slot,
-                tags);
+                tags,
+                erasedVersion);
     }
 }

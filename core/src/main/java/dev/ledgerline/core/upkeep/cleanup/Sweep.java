@@ -67,7 +67,7 @@ final class Sweep {
     }
 
     /** A slot with a higher number may be one that came too late for an earlier term. */
-    private static boolean isBefore(SlotName name, long ordinal, long slot) {
+    static boolean isBefore(SlotName name, long ordinal, long slot) {
         return name.ordinal() < ordinal || (name.ordinal() == ordinal && name.number() < slot);
     }
 

@@ -291,7 +291,7 @@ public final class Compactor {
                         .filter(run -> isNew.test(run.ref()))
                         .toList();
                 for (List<DatedRun> window : CompactionPolicy.everyWindow(
-                        shelf, records, state.definition(), table.clock().earliestMillis())) {
+                        shelf, records, state, table.clock().earliestMillis())) {
                     done.add(new Replacement(
                             DatedRun.ids(window),
                             isAwaited

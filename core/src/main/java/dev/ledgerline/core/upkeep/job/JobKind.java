@@ -5,6 +5,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.store.Store;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,10 @@ public record JobKind<I, R>(String name, Class<I> inputType, Class<R> resultType
             throw LedgerlineException.notFound("There is no " + name + " job " + id + " in " + store.location() + ".");
         }
         Envelope.JOB.create(store, resultName(id), work.apply(input));
+        if (store.size(inputName(id)) < 0) {
+            // An erasure has swept the job away, and its result may name erased files.
+            store.delete(List.of(resultName(id)));
+        }
     }
 
     void publish(Store store, RunId id, I input) {

@@ -16,7 +16,7 @@ record LastingClaims(Storage storage, Router router) {
     /** The caller finishes the claim once the files are gone. */
     RunRef make(MaskedRun paths, TableState state) {
         List<RunRef> spent = state.layout().claims().stream()
-                .filter(claim -> claim.status() == Claim.Status.SPENT)
+                .filter(claim -> claim.status() == Claim.Status.SPENT && !claim.isConcealed())
                 .map(Claim::ref)
                 .toList();
         RunRef claim;

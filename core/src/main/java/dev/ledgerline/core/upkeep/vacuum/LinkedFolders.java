@@ -2,8 +2,12 @@ package dev.ledgerline.core.upkeep.vacuum;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.merge.KeyMerge;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +29,30 @@ public final class LinkedFolders {
         }
         Map<String, Boolean> linked = new HashMap<>();
         return paths.stream()
-                .filter(path -> !linked.computeIfAbsent(
-                        path.substring(0, Math.max(0, path.lastIndexOf('/'))), folder -> isLinked(folder, dataFiles)))
+                .filter(path -> !linked.computeIfAbsent(folderOf(path), folder -> isLinked(folder, dataFiles)))
                 .toList();
+    }
+
+    /** For an erasure, which may leave no file. */
+    static void requireNoFileAmong(MaskedRun dead, Store dataFiles) {
+        if (dataFiles.isRemote()) {
+            return;
+        }
+        Map<String, Boolean> linked = new HashMap<>();
+        for (KeyMerge paths = new KeyMerge(List.of(dead), 1 << 16); paths.advance(); ) {
+            String path = paths.cursor().path();
+            if (linked.computeIfAbsent(folderOf(path), folder -> isLinked(folder, dataFiles))
+                    && Files.exists(Path.of(dataFiles.location(), path))) {
+                throw new LedgerlineException(
+                        ErrorCode.FORBIDDEN,
+                        "An erasure has given up %s/%s, which lies behind a symbolic link. Delete the removed files there yourself, or put a bind mount in the link's place, and erase again."
+                                .formatted(dataFiles.location(), path));
+            }
+        }
+    }
+
+    static String folderOf(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('/')));
     }
 
     private static boolean isLinked(String folder, Store dataFiles) {

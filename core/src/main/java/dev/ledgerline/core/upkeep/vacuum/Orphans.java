@@ -77,6 +77,12 @@ final class Orphans {
             paths.removeIf(path -> path.endsWith(".crc"));
             round(paths, table.current(), dryRun, delete);
         });
+        takeManifests(state, oldMillis, delete);
+    }
+
+    /** Those that Iceberg's writers stored before {@code oldMillis}. */
+    void takeManifests(TableState state, long oldMillis, Consumer<List<Dated>> delete) {
+        StockFolders folders = StockFolders.of(state.id());
         forEachOld(folders.manifests(), oldMillis, paths -> {
             takeUnclaimed(paths, ".crc", delete);
             paths.removeIf(path -> folders.isRetainedList(path, state.oldestVersion()));
@@ -109,7 +115,7 @@ final class Orphans {
         } while (hidden.size() >= NAMES_PER_PAGE / 2 && !hidden.equals(before));
     }
 
-    private void forEachOld(String folder, long oldMillis, Consumer<Set<String>> take) {
+    void forEachOld(String folder, long oldMillis, Consumer<Set<String>> take) {
         Set<String> old = new HashSet<>();
         for (String after = ""; after != null; ) {
             List<Dated> page = dataFiles.listDated(folder + "/", after, NAMES_PER_PAGE);
@@ -134,7 +140,7 @@ final class Orphans {
     }
 
     /** For files that hold no rows. No commit will name them, so they need no claim. */
-    private void takeUnclaimed(Set<String> paths, String ending, Consumer<List<Dated>> delete) {
+    void takeUnclaimed(Set<String> paths, String ending, Consumer<List<Dated>> delete) {
         Set<String> chosen =
                 paths.stream().filter(path -> path.endsWith(ending)).collect(Collectors.toSet());
         if (!chosen.isEmpty()) {
@@ -191,7 +197,7 @@ final class Orphans {
                                 && commit.info().kind() != CommitKind.IMPORT);
     }
 
-    private void round(Set<String> noted, TableState state, boolean dryRun, Consumer<List<Dated>> delete) {
+    void round(Set<String> noted, TableState state, boolean dryRun, Consumer<List<Dated>> delete) {
         if (noted.isEmpty()) {
             return;
         }
@@ -212,7 +218,7 @@ final class Orphans {
         }
     }
 
-    private List<Dated> storedAmong(List<String> paths) {
+    List<Dated> storedAmong(List<String> paths) {
         return StoredFiles.among(paths, dataFiles, storage.resources().cores());
     }
 
@@ -230,7 +236,7 @@ final class Orphans {
         dataFiles.folders(folder).forEach(step -> removeHalfWrittenUnder(folder + step + "/"));
     }
 
-    private List<String> pathsOf(MaskedRun run) {
+    List<String> pathsOf(MaskedRun run) {
         List<String> paths = new ArrayList<>();
         for (KeyMerge entries = new KeyMerge(List.of(run), 1 << 16); entries.advance(); ) {
             paths.add(entries.cursor().path());

@@ -41,8 +41,8 @@ record Tombstones(TableLog table, Router router, Duration repeatedWithin) {
      *
      * @param isShortOfRoom leaves it to a later call to merge tombstones
      */
-    void add(MaskedRun deleted, boolean isShortOfRoom) {
-        add(List.of(deleted), null, heldUntilMillis(), isShortOfRoom);
+    void add(MaskedRun deleted, RunId claim, boolean isShortOfRoom) {
+        add(List.of(deleted), claim, null, heldUntilMillis(), isShortOfRoom);
     }
 
     /** Rounded up, since only tombstones that are held equally long are merged. Otherwise a hold would never end. */
@@ -58,10 +58,20 @@ record Tombstones(TableLog table, Router router, Duration repeatedWithin) {
                 * stepMillis;
     }
 
+    /** @param source the claim that holds the paths until then */
     private void add(
-            List<MaskedRun> deleted, @Nullable Claim replaced, @Nullable Long heldUntilMillis, boolean isShortOfRoom) {
+            List<MaskedRun> deleted,
+            RunId source,
+            @Nullable Claim replaced,
+            @Nullable Long heldUntilMillis,
+            boolean isShortOfRoom) {
         // The tombstone is born at this slot, so a writer who has seen a later one saw it after the deletes.
         TableState state = table.current();
+        if (state.layout().claims().stream().noneMatch(claim -> claim.ref().id().equals(source))) {
+            // Another claim has taken them in, and an erasure may have concealed that.
+            return;
+        }
+        Long concealedSlot = replaced == null ? null : replaced.concealedSlot();
         long madeMillis =
                 replaced == null ? table.clock().latestMillis() : Objects.requireNonNull(replaced.madeMillis());
         Storage storage = table.storage();
@@ -69,6 +79,7 @@ record Tombstones(TableLog table, Router router, Duration repeatedWithin) {
         List<RunRef> earlier = new ArrayList<>(state.layout().claims().stream()
                 .filter(claim -> !isShortOfRoom
                         && claim.isTombstone()
+                        && claim.isConcealed() == (concealedSlot != null)
                         && Objects.equals(claim.heldUntilMillis(), heldUntilMillis))
                 .map(Claim::ref)
                 .toList());
@@ -85,7 +96,7 @@ record Tombstones(TableLog table, Router router, Duration repeatedWithin) {
                                             Stream.ofNullable(replaced).map(Claim::ref))
                                     .map(RunRef::id)
                                     .toList(),
-                            new Claim(paths, Claim.Status.TOMBSTONE, madeMillis, heldUntilMillis)));
+                            new Claim(paths, Claim.Status.TOMBSTONE, madeMillis, heldUntilMillis, concealedSlot)));
                 }
                 return;
             } catch (CorruptException damage) {
@@ -103,7 +114,12 @@ record Tombstones(TableLog table, Router router, Duration repeatedWithin) {
             Long untilMillis = claim.heldUntilMillis();
             if (untilMillis != null && untilMillis <= table.clock().earliestMillis()) {
                 try {
-                    add(table.storage().openWhole(List.of(claim.ref())), claim, null, false);
+                    add(
+                            table.storage().openWhole(List.of(claim.ref())),
+                            claim.ref().id(),
+                            claim,
+                            null,
+                            false);
                 } catch (CorruptException damage) {
                     if (!new ClaimCopies(table.storage()).isLostTombstone(claim, damage)) {
                         throw damage;
@@ -127,6 +143,9 @@ record Tombstones(TableLog table, Router router, Duration repeatedWithin) {
 
     private ForgottenPaths outlineOf(Claim tombstone) {
         RunRef ref = tombstone.ref();
+        if (tombstone.isConcealed()) {
+            return ForgottenPaths.any(ref.id().bornSlot());
+        }
         try {
             Run run = table.storage().runs().open(ref);
             return new ForgottenPaths(

@@ -216,6 +216,9 @@ public final class Vacuum {
                 if (dryRun) {
                     delete(dead, removed);
                 } else {
+                    if (consumed.stream().anyMatch(state.upkeep()::hasErased)) {
+                        LinkedFolders.requireNoFileAmong(dead, dataFiles);
+                    }
                     claimAndDelete(consumed, dead, removed, state.slot());
                 }
             }
@@ -252,11 +255,16 @@ public final class Vacuum {
         /** Those that neither retention, an open merge nor a pin needs. */
         private List<DatedRun> expired(List<DatedRun> records, TableState state) {
             List<DatedRun> byDate = records.stream()
-                    .filter(run -> run.hasExpired(state.definition().retention(), startMillis))
+                    .filter(run -> run.hasExpired(state.definition().retention(), startMillis)
+                            || state.upkeep().hasErased(run))
                     .toList();
             long needed = byDate.isEmpty()
                     ? 0
-                    : Math.min(state.oldestHeldVersion(), table.versions().oldestRetained(state));
+                    : Math.min(
+                            state.oldestHeldVersion(),
+                            Math.max(
+                                    table.versions().oldestRetained(state),
+                                    state.upkeep().erasedVersion()));
             return byDate.stream().filter(run -> run.newestVersion() <= needed).toList();
         }
 
@@ -278,7 +286,7 @@ public final class Vacuum {
                 router.send(new Request.FinishClaim(lasting.id()));
             }
             if (!deletes.sent().isEmpty()) {
-                tombstones.add(only(deletes.sent(), dead), isShortOfRoom);
+                tombstones.add(only(deletes.sent(), dead), claim.id(), isShortOfRoom);
             }
             router.send(new Request.FinishClaim(claim.id()));
         }

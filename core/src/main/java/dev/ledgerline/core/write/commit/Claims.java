@@ -64,7 +64,13 @@ public final class Claims {
         if (claims.contains(tombstone)) {
             return List.of();
         }
-        TableLog.requireFresh(draft, tombstone.ref().id().bornSlot());
+        long bornSlot = tombstone.ref().id().bornSlot();
+        TableLog.requireFresh(draft, bornSlot);
+        if (!tombstone.isConcealed()
+                && claims.stream()
+                        .anyMatch(claim -> claim.concealedSlot() != null && claim.concealedSlot() > bornSlot)) {
+            throw LedgerlineException.conflict("An erasure has overtaken the vacuum. Run it again.", draft.version());
+        }
         claims.removeIf(claim -> replaced.contains(claim.ref().id()));
         claims.add(tombstone);
         return List.of(new Entry.Claimed(List.of(), claims, 0));
@@ -151,7 +157,9 @@ public final class Claims {
         /** Whether neither retention, a merge nor a pin needs the versions before {@code oldestVersion}. */
         private boolean mayGo(List<DatedRun> records, long oldestVersion, TableState draft) {
             Duration retention = draft.definition().retention();
-            return records.stream().allMatch(run -> run.hasExpired(retention, startMillis))
+            return records.stream()
+                            .allMatch(run -> run.hasExpired(retention, startMillis)
+                                    || draft.upkeep().hasErased(run))
                     && draft.oldestHeldVersion() >= oldestVersion;
         }
 

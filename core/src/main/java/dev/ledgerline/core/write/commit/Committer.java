@@ -14,6 +14,7 @@ import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.replay.Versions;
 import dev.ledgerline.core.log.snapshot.Findings;
 import dev.ledgerline.core.log.snapshot.Resolution;
 import dev.ledgerline.core.log.snapshot.Rows;
@@ -388,6 +389,10 @@ public final class Committer {
             }
             requireAdmissible(draft);
             Replacements.Verdict joined = replacements.require(draft, readCheck);
+            if (joined.vectors() != null && !change.dataChange() && options.schemaVersion() != null) {
+                // Packing marks the rows that were deleted after it had read them, and those may be erased ones.
+                Versions.requireUnerased(draft, options.schemaVersion());
+            }
             Long revived = revivals.countIn(draft);
 
             Entry commit = new Entry.Commit(

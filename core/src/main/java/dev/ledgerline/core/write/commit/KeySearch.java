@@ -59,7 +59,7 @@ public final class KeySearch {
         this.lasting = lastingKey == null ? null : batchOf(lastingKeys);
     }
 
-    private static KeyBatch batchOf(List<String> keys) {
+    static KeyBatch batchOf(List<String> keys) {
         KeyBatch batch = new KeyBatch(keys.size());
         for (String key : keys) {
             batch.add(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());

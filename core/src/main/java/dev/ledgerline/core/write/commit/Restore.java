@@ -180,6 +180,7 @@ final class Restore implements Proposal {
     private Entry.Commit commitAfter(TableState draft, long timeMillis) {
         // This also keeps it from adding a claimed path, since a claim ends every version that lists one.
         Versions.requireReplayable(draft, restored);
+        Versions.requireUnerased(draft, restored);
         if (expired != null) {
             throw expired;
         }

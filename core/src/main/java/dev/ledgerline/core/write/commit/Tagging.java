@@ -40,6 +40,7 @@ record Tagging(Map<String, @Nullable Long> changes) {
                         draft.version());
             } else if (version != null) {
                 Versions.requireReplayable(draft, version);
+                Versions.requireUnerased(draft, version);
                 tags.put(name, version);
             }
         });

@@ -30,6 +30,7 @@ final class VacuumCheck {
     private final TableLog table;
     private final List<RunRef> addRuns;
     private final PathSet adds;
+    private final ConcealedPaths concealed;
     private final @Nullable Position storedAfter;
 
     /** The tombstones that are answered for. A later delete of the same file brings a new one. */
@@ -46,6 +47,7 @@ final class VacuumCheck {
         this.table = table;
         this.addRuns = addRuns;
         this.adds = adds;
+        this.concealed = new ConcealedPaths(table.storage(), addRuns);
         this.storedAfter = storedAfter;
     }
 
@@ -70,18 +72,29 @@ final class VacuumCheck {
         List<Claim> held = held(state);
         // Before any refusal, since a large commit is not decided until it is prepared.
         ask(unasked(state, held));
+        concealed.search(refusing(state, held));
         for (Claim tombstone : held) {
-            if (adds.meets(List.of(tombstone.ref()))) {
+            if (meets(List.of(tombstone))) {
                 return "The commit adds a path whose delete by vacuum may land again until "
                         + Instant.ofEpochMilli(heldUntilMillis(tombstone))
                         + ". Use a new name, or store the file after that time.";
             }
         }
-        if (adds.meets(
-                refs(claims.stream().filter(claim -> !claim.isTombstone()).toList()))) {
+        if (meets(claims.stream().filter(claim -> !claim.isTombstone()).toList())) {
             return "The commit adds a path whose file vacuum has claimed, and may delete at any time. Use a new name.";
         }
         return objection;
+    }
+
+    private boolean meets(List<Claim> claims) {
+        return adds.meets(plainRefs(claims)) || concealed.meets(claims);
+    }
+
+    /** The concealed claims that refuse their paths outright. */
+    private static List<Claim> refusing(TableState state, List<Claim> held) {
+        return state.layout().claims().stream()
+                .filter(claim -> claim.isConcealed() && (!claim.isTombstone() || held.contains(claim)))
+                .toList();
     }
 
     /** These signs of a loss also bind the tables that {@link RequiredFiles} exempts, such as an empty one. */
@@ -111,8 +124,11 @@ final class VacuumCheck {
 
     /** Whether {@link #objectionIn} need not ask the store. */
     boolean isPreparedFor(TableState draft) {
-        return (draft.layout().claims().isEmpty() || unasked(draft, held(draft)).isEmpty())
-                && unanswered(draft) == null;
+        return (draft.layout().claims().isEmpty() || hasAsked(draft, held(draft))) && unanswered(draft) == null;
+    }
+
+    private boolean hasAsked(TableState state, List<Claim> held) {
+        return unasked(state, held).isEmpty() && concealed.hasSearched(refusing(state, held));
     }
 
     /** The forgotten paths, unless a look or the writer's word has answered for them. */
@@ -156,8 +172,11 @@ final class VacuumCheck {
                 .toList();
     }
 
-    private static List<RunRef> refs(List<Claim> claims) {
-        return claims.stream().map(Claim::ref).toList();
+    private static List<RunRef> plainRefs(List<Claim> claims) {
+        return claims.stream()
+                .filter(claim -> !claim.isConcealed())
+                .map(Claim::ref)
+                .toList();
     }
 
     private void ask(List<Claim> tombstones) {
@@ -175,14 +194,17 @@ final class VacuumCheck {
     private void search(List<Claim> tombstones) {
         Storage storage = table.storage();
         try {
-            if (adds.meets(refs(tombstones))) {
+            if (adds.meets(plainRefs(tombstones))) {
                 PathSet deleted = new PathSet(
                         storage,
-                        refs(tombstones).stream()
+                        plainRefs(tombstones).stream()
                                 .filter(tombstone -> !adds.rowsIn(tombstone).isEmpty())
                                 .map(tombstone -> storage.openOnly(tombstone, adds.rowsIn(tombstone)))
                                 .toList());
                 lookForFiles(deleted::rowsIn, "whose file vacuum has deleted");
+            }
+            if (concealed.meets(tombstones)) {
+                lookForFiles(run -> concealed.rowsOf(run, tombstones), "whose file vacuum has deleted");
             }
         } catch (CorruptException damage) {
             if (tombstones.stream().noneMatch(one -> new ClaimCopies(storage).isLostTombstone(one, damage))) {
