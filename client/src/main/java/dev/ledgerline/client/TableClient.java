@@ -472,7 +472,7 @@ public final class TableClient {
                 request -> transport.send(request, reader));
     }
 
-    /** @param patience how long each step waits for a merge, a backup or a writer that holds an earlier version */
+    /** Each step waits up to {@code patience} for a merge, a backup or a writer that holds an earlier version. */
     public ErasureClient erasure(Duration patience) {
         return new ErasureClient(routes, patience);
     }

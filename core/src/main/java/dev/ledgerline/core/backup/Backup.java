@@ -275,7 +275,7 @@ public final class Backup {
             requirePin.run();
             Manifest last = requireUndropped();
             boolean isOvertaken = last != null && hasOvertaken(last, manifest, log);
-            if (isOvertaken && last.generation() < folder.generation()) {
+            if (last != null && isOvertaken && last.generation() < folder.generation()) {
                 throw LedgerlineException.conflict(
                         "A backup of a later version has finished meanwhile, so none was dropped. Run this one again.",
                         log.newest().version());

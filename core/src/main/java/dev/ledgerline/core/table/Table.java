@@ -486,7 +486,7 @@ public final class Table {
                 on.shared().recovery());
     }
 
-    /** @param patience how long each step waits for others who hold an earlier version */
+    /** Each step waits up to {@code patience} for others who hold an earlier version. */
     public Erasure erasure(MemberCaches caches, Duration patience) {
         Served on = resolver.resolvedOnce();
         return new Erasure(

@@ -39,13 +39,15 @@ public final class Erase {
     private long deletedFiles;
 
     /**
-     * @param deletedFiles those of earlier versions
+     * What an erasure did.
+ *
+ * @param deletedFiles those of earlier versions
      * @param discardedFiles those that held such rows, and that a writer had stored and not committed
      */
     public record Report(
             long deletedRows, long rewrittenFiles, long deletedFiles, long discardedFiles, ErasureReport store) {}
 
-    /** @param patience how long to wait for others who hold an earlier version */
+    /** It waits up to {@code patience} for others who hold an earlier version. */
     public Erase(LedgerlineClient client, String name, RewriteOptions options, Duration patience) {
         info = client.table(name).describe();
         table = client.table(name).withId(info.id()).withDeletionVectors();

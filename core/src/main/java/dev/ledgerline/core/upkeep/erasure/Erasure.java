@@ -62,7 +62,7 @@ public final class Erasure {
     private final Duration patience;
     private final Consumer<@Nullable String> commitNothing;
 
-    /** @param commitNothing makes a version without actions, by that author */
+    /** Given an author, {@code commitNothing} makes a version without actions. */
     public Erasure(
             TableLog table,
             Router router,
