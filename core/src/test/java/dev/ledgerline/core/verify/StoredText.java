@@ -31,7 +31,7 @@ public final class StoredText {
                 .toList();
     }
 
-    /** @param bytes null if it has only a name */
+    /** Without {@code bytes} it has only a name. */
     public static String of(Store store, String name, byte @Nullable [] bytes) {
         StringBuilder text = new StringBuilder(name);
         if (bytes == null) {

@@ -40,8 +40,8 @@ public final class Erase {
 
     /**
      * What an erasure did.
- *
- * @param deletedFiles those of earlier versions
+     *
+     * @param deletedFiles those of earlier versions
      * @param discardedFiles those that held such rows, and that a writer had stored and not committed
      */
     public record Report(
