@@ -268,7 +268,7 @@ class EraseTest {
         AtomicInteger updates = new AtomicInteger();
         List<Runnable> others = List.of(
                 () -> cluster.append("t", "id,email,city\n%d,d,Oslo\n".formatted(1000 + appended.getAndIncrement())),
-                () -> catchThrowable(() -> cluster.rows.optimize("t", null, null)),
+                this::packUnlessOvertaken,
                 () -> cluster.rows.update(
                         "t",
                         List.of(new Assignment(List.of("city"), "'" + updates.incrementAndGet() + "'")),
@@ -301,6 +301,15 @@ class EraseTest {
                 .contains(String.valueOf(updates.get()));
     }
 
+    private void packUnlessOvertaken() {
+        try {
+            cluster.rows.optimize("t", null, null);
+        } catch (LedgerlineException e) {
+            // The last is for a file that went with its version.
+            assertThat(e.code()).isIn(ErrorCode.CONFLICT, ErrorCode.VERSION_EXPIRED, ErrorCode.CORRUPT);
+        }
+    }
+
     @Test
     void aCommandThatDiesAfterAnyRequestIsMadeUpForByTheNext() throws IOException {
         start(false, List.of(), true);
@@ -311,7 +320,8 @@ class EraseTest {
                 boolean isWrite = !call.is("GET", ".*") && !call.is("POST", ".*/files");
                 return left.addAndGet(isWrite ? -1 : 0) < 0 ? Proxy.Answer.ofItsOwn(403) : call.forward();
             })) {
-                catchThrowable(() -> new Rows(proxy.client).erase("t", WHERE, RewriteOptions.DEFAULTS, PATIENCE));
+                Throwable death = catchThrowable(() -> new Rows(proxy.client).erase("t", WHERE, RewriteOptions.DEFAULTS, PATIENCE));
+assertThat(death != null).isEqualTo(left.get() < 0);
             }
             if (left.get() < 0) {
                 erase();
