@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -20,6 +21,7 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
 import dev.ledgerline.core.upkeep.erasure.Erasure;
 import dev.ledgerline.core.upkeep.erasure.MissedErasures;
 import dev.ledgerline.core.upkeep.vacuum.TombstoneLimit;
@@ -88,6 +90,11 @@ class ErasureTest {
                 .write(node.table().id(), List.of(secret("orphan"), secret("unstored"), "pending.parquet"));
         Stream.of(secret("orphan"), "pending.parquet")
                 .forEach(path -> node.table().folder().create(path, ByteBuffer.allocate(1)));
+        ManifestFolders manifests = new ManifestFolders(node.table().folder());
+        manifests.put(
+                manifests.open(cluster.clock.nowMillis() + Duration.ofDays(1).toMillis(), cluster.clock),
+                "0.avro",
+                ByteBuffer.wrap(SECRET.getBytes(UTF_8)));
         node.commit(Edit.remove(secret("live")));
     }
 
@@ -102,7 +109,8 @@ class ErasureTest {
         CommitOptions once = CommitOptions.NONE.withIdempotencyKey("once").withEpoch("feed", 4);
         long version = node.send(keyed, once);
         cluster.model.apply(keyed);
-        assertThat(String.join(" ", traces(cluster))).contains("/log/", "/runs/", ".plan", "_staging/", "live.parquet");
+        assertThat(String.join(" ", traces(cluster)))
+                .contains("/log/", "/runs/", ".plan", "_staging/", "0.avro", "live.parquet");
 
         erase(node);
 

@@ -17,6 +17,7 @@ import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.upkeep.cleanup.EarlyCleanup;
+import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
 import dev.ledgerline.core.upkeep.vacuum.Uncommitted;
 import dev.ledgerline.core.upkeep.vacuum.Vacuum;
 import dev.ledgerline.core.write.commit.Erasures;
@@ -171,6 +172,7 @@ public final class Erasure {
         uncommitted.removeNotesOfEndedMerges();
         debris.remove(table.dataFiles());
         removeStockManifests(stagedBeforeMillis);
+        new ManifestFolders(table.dataFiles()).deleteAll();
 
         // Work that had read a run before it went may have stored an index of it since, or borrowed it from a peer.
         List<String> silent = caches.drop(table, cleanSlot);
