@@ -109,7 +109,10 @@ public final class Comparison implements Callable<Integer> {
     }
 
     private Set<Step> steps() {
-        Set<Step> steps = EnumSet.of(Step.BUILD, Step.CHECKPOINT);
+        Set<Step> steps = EnumSet.of(Step.BUILD);
+        if (!chosenSteps.equals(List.of(Step.SERVED_PLANS))) {
+            steps.add(Step.CHECKPOINT);
+        }
         steps.addAll(chosenSteps);
         return steps;
     }

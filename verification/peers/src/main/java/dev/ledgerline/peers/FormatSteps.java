@@ -46,7 +46,8 @@ final class FormatSteps implements Contestant {
                 yield List.of();
             }
             case CHECKPOINT -> checkpoint();
-            case FULL_CHECKPOINT, SERVED_PLANS -> List.of();
+            case SERVED_PLANS -> table.servePlans();
+            case FULL_CHECKPOINT -> List.of();
             case PLANS -> new PlanTimings(scenario.table(), this::plan, scenario.oracle()::answerAtNewest).measure();
             case MERGE -> merge();
             case COMMITS -> commits();

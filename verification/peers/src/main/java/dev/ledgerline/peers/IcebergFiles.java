@@ -4,6 +4,10 @@ import dev.ledgerline.bench.model.Column;
 import dev.ledgerline.bench.model.FileEntry;
 import dev.ledgerline.bench.model.Shape;
 import dev.ledgerline.bench.model.Shipments;
+import dev.ledgerline.bench.model.Columns;
+import dev.ledgerline.bench.model.Query;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -76,18 +80,36 @@ final class IcebergFiles {
                 .withPartitionValues(List.of(Shape.EVENT_DATE.text(entry.day())));
     }
 
+    Expression filter(Query query) {
+        Expression days = query.lastDay() == Query.OPEN
+                ? Expressions.alwaysTrue()
+                : between(Columns.EVENT_DATE, query.firstDay(), query.lastDay());
+        return query.column().equals(Columns.EVENT_DATE)
+                ? days
+                : Expressions.and(days, between(query.column(), query.low(), query.high()));
+    }
+
+    private Expression between(Column column, long low, long high) {
+        return Expressions.and(
+                Expressions.greaterThanOrEqual(column.name(), typed(column, low)),
+                high == Query.OPEN
+                        ? Expressions.alwaysTrue()
+                        : Expressions.lessThanOrEqual(column.name(), typed(column, high)));
+    }
+
     private ByteBuffer bound(Column column, long value) {
-        Type type = schema.findType(fieldId(column));
-        Object typed =
-                switch (type.typeId()) {
-                    case INTEGER, DATE -> Integer.valueOf((int) value);
-                    case TIMESTAMP -> Long.valueOf(value * 1_000);
-                    case DOUBLE -> Double.valueOf(column.shape().toDouble(value));
-                    case DECIMAL -> BigDecimal.valueOf(value, 2);
-                    case STRING -> column.shape().text(value);
-                    default -> Long.valueOf(value);
-                };
-        return Conversions.toByteBuffer(type, typed);
+        return Conversions.toByteBuffer(schema.findType(fieldId(column)), typed(column, value));
+    }
+
+    private Object typed(Column column, long value) {
+        return switch (schema.findType(fieldId(column)).typeId()) {
+            case INTEGER, DATE -> Integer.valueOf((int) value);
+            case TIMESTAMP -> Long.valueOf(value * 1_000);
+            case DOUBLE -> Double.valueOf(column.shape().toDouble(value));
+            case DECIMAL -> BigDecimal.valueOf(value, 2);
+            case STRING -> column.shape().text(value);
+            default -> Long.valueOf(value);
+        };
     }
 
     private static Type type(Shape shape) {

@@ -5,7 +5,9 @@ import dev.ledgerline.bench.model.Query;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import dev.ledgerline.bench.parts.Figure;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.apache.hadoop.conf.Configuration;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Iceberg's format 2 as a Hadoop table, with manifests in Zstandard. It keeps no removal records. */
 final class IcebergTable implements TableFormat {
+    static final String NAME = "table";
+
     private static final int FORMAT_VERSION = 2;
     /** About the 8 MB at which Iceberg cuts manifests itself. */
     private static final int MANIFEST_POSITIONS = 20_000;
@@ -54,7 +58,7 @@ final class IcebergTable implements TableFormat {
         // By default, a writer that finds the lock taken sleeps for five seconds.
         hadoop.setInt("iceberg.tables.hadoop.lock.acquire-interval-ms", 2);
         this.scenario = scenario;
-        this.location = scenario.folder().resolve("table").toString();
+        this.location = scenario.folder().resolve(NAME).toString();
         this.files = new IcebergFiles(scenario.table());
         this.tables = new HadoopTables(hadoop);
     }
@@ -102,11 +106,8 @@ final class IcebergTable implements TableFormat {
         if (opened == null) {
             opened = tables.load(location);
         }
-        Expression filter = Range.of(query).stream()
-                .map(IcebergTable::expression)
-                .reduce(Expressions.alwaysTrue(), Expressions::and);
         try (CloseableIterable<FileScanTask> tasks =
-                opened.newScan().filter(filter).planFiles()) {
+                opened.newScan().filter(files.filter(query)).planFiles()) {
             tasks.forEach(
                     task -> planned.accept(task.file().location(), task.file().fileSizeInBytes()));
         } catch (IOException e) {
@@ -114,15 +115,9 @@ final class IcebergTable implements TableFormat {
         }
     }
 
-    private static Expression expression(Range range) {
-        String name = range.column().name();
-        return range.column().equals(Columns.EVENT_DATE)
-                ? Expressions.and(
-                        Expressions.greaterThanOrEqual(name, (int) range.low()),
-                        Expressions.lessThanOrEqual(name, (int) range.high()))
-                : Expressions.and(
-                        Expressions.greaterThanOrEqual(name, range.low()),
-                        Expressions.lessThanOrEqual(name, range.high()));
+    @Override
+    public List<Figure> servePlans() {
+        return IcebergClient.measure(scenario);
     }
 
     private ManifestFile writeManifest(Table table, long first) {

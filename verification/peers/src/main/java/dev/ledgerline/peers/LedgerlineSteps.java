@@ -105,19 +105,19 @@ final class LedgerlineSteps implements Contestant {
                 new ClusterSettings(1, CLUSTER.memoryBytes(), SPILL_CAP_BYTES, scenario.cores(), false);
         try (Cluster cluster = new Cluster(workspace, pinned);
                 Session session = cluster.newSession(ServedPlans.LOAD)) {
-            return new ServedPlans(scenario.table(), new Coordinator(session)).measure();
+            Coordinator coordinator = new Coordinator(session);
+            return new ServedPlans(scenario.table(), coordinator).measure(coordinator::commit);
         }
     }
 
     private record Coordinator(Session session) implements ServedPlans.Server {
         @Override
         public ServedPlans.Planned plan(Query query) {
-            Observation seen = session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.ARROW, session.nowMicros());
+            Observation seen = session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.COMPACT_ARROW, session.nowMicros());
             return new ServedPlans.Planned(seen.version(), Objects.requireNonNull(seen.answer(), seen.failure()));
         }
 
-        @Override
-        public long commit(long number) {
+        long commit(long number) {
             return session.commit(session.table(), number, session.actions(number), session.nowMicros())
                     .version();
         }

@@ -53,7 +53,7 @@ final class PostgresSteps implements Contestant, ServedPlans.Server {
                 return List.of();
             }
             scenario.cores().others().pinThisProcess();
-            return new ServedPlans(scenario.table(), this).measure();
+            return new ServedPlans(scenario.table(), this).measure(this::commit);
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
@@ -83,8 +83,7 @@ final class PostgresSteps implements Contestant, ServedPlans.Server {
         return ask(table -> table.plan(query));
     }
 
-    @Override
-    public long commit(long number) {
+    private long commit(long number) {
         return ask(table -> table.commit(workload.added(number), workload.removed(number)));
     }
 

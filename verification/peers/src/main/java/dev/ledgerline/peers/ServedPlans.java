@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Puts the main job's small plans to a server, alone and beside its commits, and checks every answer. */
@@ -39,9 +40,6 @@ final class ServedPlans {
     /** Safe to share between threads. */
     interface Server {
         Planned plan(Query query);
-
-        /** Makes the workload's commit with this number, and returns its version. */
-        long commit(long number);
     }
 
     record Planned(long version, Fingerprint files) {}
@@ -66,7 +64,27 @@ final class ServedPlans {
         return new History.Header(table.spec(), LOAD, new Windows(table.spec()).lastVersion());
     }
 
-    List<Figure> measure() {
+    List<Figure> measureAtRest() {
+        return checked(atRest());
+    }
+
+    /** @param commit makes the workload's commit with a number, and returns its version */
+    List<Figure> measure(LongUnaryOperator commit) {
+        List<Figure> figures = atRest();
+        try (Threads threads = new Threads("load")) {
+            Future<?> commits = threads.run(() -> commitSteadily(commit));
+            figures.add(Measure.SMALL_P99_BESIDE_COMMITS.of(worstP99(threads)));
+            long versionBefore = newest.get();
+            long began = nowMicros();
+            figures.add(Measure.MIX_RATE_BESIDE_COMMITS.of(rate(MIX, RATE_TIME)));
+            figures.add(Measure.COMMIT_RATE_BESIDE_PLANS.of((newest.get() - versionBefore) * 1e6 / (nowMicros() - began)));
+            ended = true;
+            Threads.await(commits);
+        }
+        return checked(figures);
+    }
+
+    private List<Figure> atRest() {
         rate(MIX, WARM_UP);
         List<Figure> figures = new ArrayList<>();
         List<Measure> rates =
@@ -75,13 +93,10 @@ final class ServedPlans {
             figures.add(rates.get(type).of(rate(List.of(MIX.get(type)), RATE_TIME)));
         }
         figures.add(Measure.MIX_RATE.of(rate(MIX, RATE_TIME)));
-        try (Threads threads = new Threads("load")) {
-            Future<?> commits = threads.run(this::commitSteadily);
-            figures.add(Measure.SMALL_P99_BESIDE_COMMITS.of(worstP99(threads)));
-            figures.add(Measure.MIX_RATE_BESIDE_COMMITS.of(rate(MIX, RATE_TIME)));
-            ended = true;
-            Threads.await(commits);
-        }
+        return figures;
+    }
+
+    private List<Figure> checked(List<Figure> figures) {
         Timing.requireRight(new History(header(table), List.copyOf(observations)));
         return figures;
     }
@@ -130,12 +145,12 @@ final class ServedPlans {
         return seen;
     }
 
-    private void commitSteadily() {
+    private void commitSteadily(LongUnaryOperator commit) {
         long began = nowMicros();
         for (long number = 0; !ended; number++) {
             long due = began + (long) (number * 1e6 / LOAD.commitRate());
             Threads.sleepUntil(startNanos + due * 1_000);
-            long version = server.commit(number);
+            long version = commit.applyAsLong(number);
             long floor = newest.getAndSet(version);
             observations.add(new Observation(
                     RequestClass.COMMIT, number, null, due, nowMicros() - due, 0, floor, version, null, 0, null));

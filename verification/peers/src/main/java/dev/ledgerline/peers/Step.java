@@ -4,13 +4,13 @@ package dev.ledgerline.peers;
 enum Step {
     /** Writes the base, on all cores and untimed. */
     BUILD,
+    /** Small plans over sockets, on the base, for the contestants that are servers. */
+    SERVED_PLANS,
     /** Commits the tail, and then checkpoints. */
     CHECKPOINT,
     /** Ledgerline's alone: the peers' only checkpoint rewrites everything. */
     FULL_CHECKPOINT,
     PLANS,
-    /** Small plans over sockets, on the base, for the contestants that are servers. */
-    SERVED_PLANS,
     COMMITS,
     MERGE
 }

@@ -1,6 +1,8 @@
 package dev.ledgerline.peers;
 
 import dev.ledgerline.bench.model.Query;
+import dev.ledgerline.bench.parts.Figure;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 
 /** A table in a peer's format. Files are given by their numbers in the synthetic model. */
@@ -23,4 +25,9 @@ interface TableFormat {
 
     /** Passes on each planned file's path and size. The table is opened once, by the first plan. */
     void plan(Query query, ObjLongConsumer<String> files);
+
+    /** No figures, unless the format has a server that plans. */
+    default List<Figure> servePlans() {
+        return List.of();
+    }
 }

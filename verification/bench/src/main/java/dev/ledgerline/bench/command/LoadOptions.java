@@ -49,7 +49,7 @@ final class LoadOptions {
     @Option(names = "--audit-rate", paramLabel = "N", description = "Small plans at older versions, a second" + DEFAULT)
     private double auditRate;
 
-    @Option(names = "--arrow", description = "Read large plans as Arrow instead of JSON.")
+    @Option(names = "--arrow", description = "Read plans as Arrow, as the clients do, instead of JSON.")
     private boolean arrow;
 
     @Option(names = "--merges", paramLabel = "N", description = "Merges at once" + DEFAULT)

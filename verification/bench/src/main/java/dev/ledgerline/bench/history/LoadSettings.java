@@ -12,7 +12,7 @@ import java.util.stream.DoubleStream;
  *
  * @param commitRate if infinite, each writer commits again as soon as it is answered
  * @param smallPlanRate if infinite, as many analysts as writers each ask again as soon as they are answered
- * @param arrow whether large plans are read as Arrow instead of JSON
+ * @param arrow whether plans are read as Arrow instead of JSON
  * @param mergeFiles 0 is the main job's share of the table
  * @param upload whether merge results are sent as JSON instead of written to the store as runs
  * @param burst whether workers hold their results back until all are ready, as if each had a machine of its own

@@ -55,11 +55,11 @@ final class Analysts {
                         settings.hourPlanRate(),
                         seeds.split(),
                         (random, due) ->
-                                planLarge(RequestClass.LAST_HOUR, queries.lastHour(session.newestPosition()), due)),
+                                plan(RequestClass.LAST_HOUR, queries.lastHour(session.newestPosition()), due)),
                 evenly(
                         settings.dayPlanRate(),
                         seeds.split(),
-                        (random, due) -> planLarge(RequestClass.WHOLE_DAY, queries.wholeDay(random), due)),
+                        (random, due) -> plan(RequestClass.WHOLE_DAY, queries.wholeDay(random), due)),
                 withoutPause(settings.mix().costlyClients(), seeds.split(), this::planCostly));
     }
 
@@ -69,7 +69,7 @@ final class Analysts {
         if (random.nextDouble() < settings.mix().statsShare()) {
             session.planWithStats(type, query, dueMicros);
         } else {
-            session.plan(type, query, PlanFormat.JSON_LINES, dueMicros);
+            plan(type, query, dueMicros);
         }
     }
 
@@ -81,7 +81,7 @@ final class Analysts {
         }
     }
 
-    private void planLarge(RequestClass type, Query query, long dueMicros) {
+    private void plan(RequestClass type, Query query, long dueMicros) {
         session.plan(type, query, settings.arrow() ? PlanFormat.COMPACT_ARROW : PlanFormat.JSON_LINES, dueMicros);
     }
 

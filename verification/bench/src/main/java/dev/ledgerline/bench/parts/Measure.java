@@ -16,6 +16,7 @@ public enum Measure {
     DAY_AND_COLUMN_RATE("served, a day and a column", "plans/s"),
     MIX_RATE("served, all four", "plans/s"),
     MIX_RATE_BESIDE_COMMITS("served, all four beside commits", "plans/s"),
+    COMMIT_RATE_BESIDE_PLANS("served, the commits beside them", "commits/s"),
     SMALL_P99_BESIDE_COMMITS("served, worst p99 beside commits", "ms"),
     JSON_FIRST_FILE("a day as JSON, first file", "ms"),
     JSON_RATE("a day as JSON", "M files/s"),
