@@ -1,26 +1,22 @@
 package dev.ledgerline.s3;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.s3.DirectCalls.Call;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -32,6 +28,7 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -55,8 +52,6 @@ final class Bucket {
 
     private static final long LARGEST_PUT_BYTES = 5_000_000_000L;
     private static final int BYTES_PER_KEY = 400;
-    private static final int MOST_SIGNED_READS = 128;
-    private static final Duration SIGN_AGAIN_AFTER = Duration.ofSeconds(5);
 
     /** User metadata that tells one call's write from another's, even when their bytes are equal. */
     private static final String WRITE_TOKEN = "ledgerline-write";
@@ -72,14 +67,7 @@ final class Bucket {
         }
     }
 
-    private record Wanted(String key, @Nullable String range) {}
-
-    private final Cache<Wanted, SignedRead> signedReads = Caffeine.newBuilder()
-            .maximumSize(MOST_SIGNED_READS)
-            .expireAfterWrite(SIGN_AGAIN_AFTER)
-            .executor(Runnable::run)
-            .build();
-    private final ScheduledExecutorService timer;
+    private final DirectCalls direct;
     private final S3Client client;
     private final String name;
     private final StagedPut staged;
@@ -96,10 +84,10 @@ final class Bucket {
     Bucket(S3Client client, String name, RequestBudget budget) {
         this.budget = budget;
         this.client = client;
-        this.timer = client.serviceClientConfiguration()
+        this.direct = new DirectCalls(client.serviceClientConfiguration()
                 .overrideConfiguration()
                 .scheduledExecutorService()
-                .orElseThrow();
+                .orElseThrow());
         this.name = name;
         this.staged = new StagedPut(client, name);
     }
@@ -192,11 +180,29 @@ final class Bucket {
     /** Without a condition, for a key that is never given other bytes. */
     void put(String key, long length, Supplier<InputStream> content) {
         String md5 = md5Of(key, content);
+        RequestBody body = bodyOf(length, content);
+        Call call = new Call(
+                SdkHttpMethod.PUT,
+                key,
+                Map.of("Content-Length", Long.toString(length), "Content-MD5", md5),
+                body.contentStreamProvider());
         noteVersionIn(new Attempts("write", location(key), length)
                 .within(budget.forWrite(() -> 0))
-                .run(timeout -> client.putObject(
-                        put -> put.bucket(name).key(key).contentMD5(md5).overrideConfiguration(timeout),
-                        bodyOf(length, content))));
+                .run(timeout -> direct.send(
+                        call,
+                        timeout,
+                        Bucket::stored,
+                        settings -> client.putObject(
+                                put -> put.bucket(name).key(key).contentMD5(md5).overrideConfiguration(settings),
+                                body))));
+    }
+
+    private static @Nullable PutObjectResponse stored(SdkHttpResponse reply, InputStream body) throws IOException {
+        return reply.statusCode() == 200 && body.read() < 0
+                ? PutObjectResponse.builder()
+                        .versionId(reply.firstMatchingHeader("x-amz-version-id").orElse(null))
+                        .build()
+                : null;
     }
 
     private static RequestBody bodyOf(long length, Supplier<InputStream> content) {
@@ -281,7 +287,7 @@ final class Bucket {
     }
 
     private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> wholeRead(String key, Body.Reader<T> reader) {
-        return read(new Wanted(key, null), (reply, stream) -> reader.read(Body.whole(reply, stream)));
+        return read(key, null, (reply, stream) -> reader.read(Body.whole(reply, stream)));
     }
 
     /**
@@ -290,10 +296,10 @@ final class Bucket {
      * @throws CorruptException if the object is missing, or ends before the range begins
      */
     <T> T getRange(String key, long offset, long length, Body.Reader<T> reader) {
-        Wanted request = new Wanted(key, "bytes=" + offset + "-" + (offset + length - 1));
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
         try {
             return reading("read", key, length)
-                    .run(read(request, (reply, stream) -> reader.read(Body.range(reply, stream, offset, length))))
+                    .run(read(key, range, (reply, stream) -> reader.read(Body.range(reply, stream, offset, length))))
                     .orElseThrow(() -> CorruptException.missing(key));
         } catch (StoreException failure) {
             if (failure.getCause() instanceof S3Exception refusal && refusal.statusCode() == 416) {
@@ -305,7 +311,25 @@ final class Bucket {
 
     /** -1 if there is no such object. */
     long size(String key) {
-        return head(key).map(HeadObjectResponse::contentLength).orElse(-1L);
+        Call call = new Call(SdkHttpMethod.HEAD, key, Map.of(), null);
+        return reading("read", key, 0).run(timeout -> {
+            long size = direct.send(call, timeout, (reply, none) -> sizeIn(reply), settings -> headOnce(key, settings)
+                    .map(HeadObjectResponse::contentLength)
+                    .orElse(-1L));
+            if (size < 0) {
+                requireAbsent(key, timeout);
+            }
+            return size;
+        });
+    }
+
+    private static @Nullable Long sizeIn(SdkHttpResponse reply) {
+        return switch (reply.statusCode()) {
+            case 200 ->
+                reply.firstMatchingHeader("Content-Length").map(Long::valueOf).orElse(null);
+            case 404 -> -1L;
+            default -> null;
+        };
     }
 
     /** That of the latest version. Empty if there is no such object. */
@@ -420,37 +444,27 @@ final class Bucket {
                 && code.equals(refusal.awsErrorDetails().errorCode());
     }
 
-    private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> read(Wanted wanted, Body.ReplyReader<T> reader) {
-        return timeout -> {
-            SignedRead signed = signedReads.getIfPresent(wanted);
-            Supplier<Optional<T>> anew = () -> signAndRead(wanted, reader, timeout);
-            return signed == null || Thread.currentThread().isInterrupted()
-                    ? anew.get()
-                    : signed.repeat(timer, timeout.apiCallAttemptTimeout().orElseThrow(), reader, anew);
-        };
-    }
-
     /** A 404 for a missing bucket, or from something that is no S3 server, must not pass for an absent object. */
-    private <T> Optional<T> signAndRead(
-            Wanted wanted, Body.ReplyReader<T> reader, AwsRequestOverrideConfiguration timeout) {
-        signedReads.invalidate(wanted);
-        List<SignedRead> sent = new ArrayList<>();
-        AwsRequestOverrideConfiguration settings = timeout.toBuilder()
-                .putExecutionAttribute(SignedRead.KEEPER, sent::add)
-                .build();
-        Optional<T> found;
-        try {
-            found = Optional.of(client.getObject(
-                    get -> get.bucket(name).key(wanted.key).range(wanted.range).overrideConfiguration(settings),
-                    (reply, stream) -> reader.read(reply.sdkHttpResponse(), stream)));
-        } catch (S3Exception refusal) {
-            if (!hasCode(refusal, "NoSuchKey")) {
-                throw refusal;
+    private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> read(
+            String key, @Nullable String range, Body.ReplyReader<T> reader) {
+        Call call = new Call(SdkHttpMethod.GET, key, range == null ? Map.of() : Map.of("Range", range), null);
+        DirectCalls.Reader<Optional<T>> usual = (reply, stream) -> switch (reply.statusCode()) {
+            case 200, 206 -> Optional.of(reader.read(reply, stream));
+            case 404 -> DirectCalls.codeIn(stream).equals("NoSuchKey") ? Optional.empty() : null;
+            default -> null;
+        };
+        return timeout -> direct.send(call, timeout, usual, settings -> {
+            try {
+                return Optional.of(client.getObject(
+                        get -> get.bucket(name).key(key).range(range).overrideConfiguration(settings),
+                        (reply, stream) -> reader.read(reply.sdkHttpResponse(), stream)));
+            } catch (S3Exception refusal) {
+                if (!hasCode(refusal, "NoSuchKey")) {
+                    throw refusal;
+                }
+                return Optional.empty();
             }
-            found = Optional.empty();
-        }
-        sent.forEach(accepted -> signedReads.put(wanted, accepted));
-        return found;
+        });
     }
 
     /** Only for a deadline. What a refusal means is left to the request itself. */
@@ -466,17 +480,25 @@ final class Bucket {
 
     private Optional<HeadObjectResponse> head(String key) {
         return reading("read", key, 0).run(timeout -> {
-            try {
-                return Optional.of(
-                        client.headObject(head -> head.bucket(name).key(key).overrideConfiguration(timeout)));
-            } catch (S3Exception refusal) {
-                if (refusal.statusCode() != 404 && refusal.statusCode() != 400) {
-                    throw refusal;
-                }
+            Optional<HeadObjectResponse> found = headOnce(key, timeout);
+            if (found.isEmpty()) {
                 requireAbsent(key, timeout);
-                return Optional.empty();
             }
+            return found;
         });
+    }
+
+    /** Empty if the object may be absent. */
+    private Optional<HeadObjectResponse> headOnce(String key, AwsRequestOverrideConfiguration timeout) {
+        try {
+            return Optional.of(
+                    client.headObject(head -> head.bucket(name).key(key).overrideConfiguration(timeout)));
+        } catch (S3Exception refusal) {
+            if (refusal.statusCode() != 404 && refusal.statusCode() != 400) {
+                throw refusal;
+            }
+            return Optional.empty();
+        }
     }
 
     /** The answer to a HEAD has no body, so only a GET tells who refuses it, and why. */

@@ -86,7 +86,7 @@ final class S3Clients {
                     // A retry inside the SDK would hide that a refused create may have met its own first attempt.
                     settings.retryStrategy(AwsRetryStrategy.doNotRetry());
                     settings.addExecutionInterceptor(new SharedXmlParsers());
-                    settings.addExecutionInterceptor(SignedRead.capturing(http));
+                    settings.addExecutionInterceptor(Precedent.capturing(http));
                     encryption.ifPresent(settings::addExecutionInterceptor);
                 })
                 // Many S3 servers other than Amazon's reject trailing checksums, and want Content-MD5 on deletes.

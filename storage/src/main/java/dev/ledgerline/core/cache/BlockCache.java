@@ -6,6 +6,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.SpilledUpload;
+import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.WaitingThreads;
@@ -31,6 +32,7 @@ public final class BlockCache extends ForwardingStore {
 
         final Platform platform;
         final LocalDisk disk;
+        final IoScheduler io;
         final SmallRanges smallRanges;
         final SharedCache sharing;
 
@@ -45,9 +47,10 @@ public final class BlockCache extends ForwardingStore {
         Shared(Resources resources) {
             this.platform = resources.platform();
             this.disk = resources.disk();
+            this.io = resources.io();
             this.smallRanges = new SmallRanges(disk, resources.cache().capacityBytes() / 16);
             this.sharing = new SharedCache(resources);
-            int calls = resources.io().mostCalls();
+            int calls = io.mostCalls();
             this.fetchers = new WaitingThreads(platform, calls / 2);
             this.recent = new RecentObjects(resources);
             this.foregroundReaders = new WaitingThreads(platform, calls / 8);

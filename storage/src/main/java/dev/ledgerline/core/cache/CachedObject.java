@@ -358,7 +358,7 @@ public final class CachedObject {
                 CopyFiller filler = new CopyFiller(name, copy, spans);
                 filler.from(blocks);
                 boolean isBorrowed = beforeStore.test(filler);
-                filler.from(store, cache.fetchers);
+                filler.from(store, cache);
                 BooleanSupplier publication = () -> kept.publish(copy, isOutline);
                 done = isBorrowed ? sharing.publishUnlessDistrusted(location, publication) : publication.getAsBoolean();
             }

@@ -3,7 +3,6 @@ package dev.ledgerline.core.cache;
 import dev.ledgerline.core.cache.Borrowing.Want;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.runtime.IoClass;
-import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -20,6 +19,9 @@ final class CopyFiller {
 
     /** A small run's. More come one after another, which lets the log's requests pass between them. */
     private static final int MOST_REQUESTS_AT_ONCE = 8;
+
+    private static final int LARGEST_REQUEST_BYTES = 4 << 20;
+    private static final int REQUESTS_PER_SECOND = 100;
 
     private static final int BUFFER_BYTES = 64 << 10;
 
@@ -112,15 +114,25 @@ final class CopyFiller {
         return wants;
     }
 
-    void from(Store store, WaitingThreads fetchers) {
+    void from(Store store, BlockCache.Shared cache) {
+        boolean isBackground = IoClass.current().isBackground();
+        int requestBytes =
+                isBackground ? requestBytesAt(cache.io.backgroundBytesPerSecond()) : IoScheduler.LARGEST_HEDGED_BYTES;
         List<Span> pieces = Span.joined(lacking, GAP_BYTES).stream()
-                .flatMap(stretch -> stretch.pieces(IoScheduler.LARGEST_HEDGED_BYTES).stream())
+                .flatMap(stretch -> stretch.pieces(requestBytes).stream())
                 .toList();
-        if (IoClass.current().isBackground() || pieces.size() > MOST_REQUESTS_AT_ONCE) {
+        if (isBackground || pieces.size() > MOST_REQUESTS_AT_ONCE) {
             pieces.forEach(piece -> fetch(store, piece));
         } else {
-            fetchers.forEach(pieces.size(), i -> fetch(store, pieces.get(i)));
+            cache.fetchers.forEach(pieces.size(), i -> fetch(store, pieces.get(i)));
         }
+    }
+
+    /** A request of a mebibyte mostly waits for its first byte. On a narrow link, a larger one would hold up the log's. */
+    private static int requestBytesAt(long bytesPerSecond) {
+        return (int) Math.max(
+                IoScheduler.LARGEST_HEDGED_BYTES,
+                Math.min(LARGEST_REQUEST_BYTES, bytesPerSecond / REQUESTS_PER_SECOND));
     }
 
     private void fetch(Store store, Span piece) {

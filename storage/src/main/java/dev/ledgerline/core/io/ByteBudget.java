@@ -16,6 +16,9 @@ final class ByteBudget {
     private static final double MOST_RATE = 4.0 * (1 << 30);
     private static final double GROWTH_PER_SECOND = 0.25;
 
+    /** Until the store has slowed down once. A new process has its whole disk to fill. */
+    private static final double FIRST_GROWTH_PER_SECOND = 1;
+
     /** The least rate doubles in this much unbroken waiting, so that a backlog is worked off whatever the log says. */
     private static final double BACKLOG_SECONDS = 30;
 
@@ -27,6 +30,7 @@ final class ByteBudget {
     private final Platform platform;
     private final Lock turn;
     private double rate = FIRST_RATE;
+    private double growthPerSecond = FIRST_GROWTH_PER_SECOND;
     private double balance;
     private double backlogSeconds;
     private long settledNanos;
@@ -82,6 +86,7 @@ final class ByteBudget {
         }
         if (3 * periodSlowCalls >= periodCalls && now - spentNanos < RECENT_NANOS) {
             rate = Math.max(LEAST_RATE * (1 + backlogSeconds / BACKLOG_SECONDS), rate / 2);
+            growthPerSecond = GROWTH_PER_SECOND;
         }
         periodStartNanos = now;
         periodCalls = 0;
@@ -104,7 +109,7 @@ final class ByteBudget {
         double inDebt = Math.min(seconds, Math.max(0, -balance / rate));
         settledNanos = now;
         balance = Math.min(rate * LONGEST_BURST_SECONDS, balance + seconds * rate);
-        rate = Math.min(MOST_RATE, rate * (1 + GROWTH_PER_SECOND * inDebt));
+        rate = Math.min(MOST_RATE, rate * (1 + growthPerSecond * inDebt));
         backlogSeconds = Math.max(0, backlogSeconds + inDebt - (seconds - inDebt));
         return now;
     }

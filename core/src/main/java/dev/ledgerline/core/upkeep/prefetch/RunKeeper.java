@@ -46,11 +46,15 @@ public final class RunKeeper {
     private static final int ENTRY_BYTES = 48;
 
     private static final int FEWEST_FETCHED_AT_ONCE = 16;
+
+    /** A run's parts are fetched side by side, so it makes about as many requests at once as this many indexes. */
+    private static final int INDEXES_PER_RUN = 8;
+
     private static final int BORROWED_AT_ONCE = 4;
     private static final int SMALL_THINGS_AT_ONCE = 32;
 
     /** A round lasts as long as its slowest request, and a merge's results come faster than short rounds could take them. */
-    private static final int SMALL_THINGS_PER_ROUND = 96;
+    private static final int THINGS_PER_ROUND = 96;
 
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -123,7 +127,7 @@ public final class RunKeeper {
             holdings.makeDue(this::isSuspect);
         }
         List<Wanted> missing = holdings.due(each -> isCached || !each.columns().isEmpty())
-                .limit(SMALL_THINGS_PER_ROUND)
+                .limit(THINGS_PER_ROUND)
                 .toList();
         if (missing.isEmpty()) {
             return false;
@@ -142,15 +146,18 @@ public final class RunKeeper {
     /** Fetches the first, and those like it that follow. */
     private void fetchSome(List<Wanted> missing, int copies, Holdings holdings) {
         Wanted first = missing.get(0);
-        int indexesAtOnce = copies == 1 ? fetchedAtOnce() : BORROWED_AT_ONCE;
+        boolean isIndex = first.need() == Need.INDEX;
+        boolean isAwaited = isSmall(first) || (isCached && copies == 1);
         List<Wanted> together = missing.stream()
                 .takeWhile(each -> each.need() == first.need() && isSmall(each) == isSmall(first))
-                .limit(isSmall(first) ? SMALL_THINGS_PER_ROUND : first.need() == Need.INDEX ? indexesAtOnce : 1)
+                .limit(isAwaited ? THINGS_PER_ROUND : isIndex ? BORROWED_AT_ONCE : 1)
                 .toList();
         // Plans are asking for the small things already, and would only fetch them themselves. So would a merge's
         // commit.
         IoClass ioClass = isSmall(first) ? IoClass.current() : IoClass.FILL_AHEAD;
-        int atOnce = !isCached ? 1 : isSmall(first) ? SMALL_THINGS_AT_ONCE : fetchedAtOnce();
+        int atOnce = !isCached
+                ? 1
+                : isSmall(first) ? SMALL_THINGS_AT_ONCE : fetchedAtOnce() / (isIndex ? 1 : INDEXES_PER_RUN);
         ioClass.run(() -> storage.resources().cores().forEachBlocking(together, atOnce, each -> {
             boolean succeeded = false;
             try {
@@ -161,7 +168,7 @@ public final class RunKeeper {
         }));
     }
 
-    /** Each moves only about 22 MB a second from a distant store. */
+    /** Each index moves only 20 to 50 MB a second from a distant store. */
     private int fetchedAtOnce() {
         return Math.max(FEWEST_FETCHED_AT_ONCE, storage.resources().io().mostCalls() / 4);
     }

@@ -54,8 +54,7 @@ final class Analysts {
                 evenly(
                         settings.hourPlanRate(),
                         seeds.split(),
-                        (random, due) ->
-                                plan(RequestClass.LAST_HOUR, queries.lastHour(session.newestPosition()), due)),
+                        (random, due) -> plan(RequestClass.LAST_HOUR, queries.lastHour(session.newestPosition()), due)),
                 evenly(
                         settings.dayPlanRate(),
                         seeds.split(),

@@ -1,5 +1,6 @@
 package dev.ledgerline.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,16 +11,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.s3.S3Client;
 
-class SignedReadTest {
+class DirectCallsTest {
     private final FaultyRelay relay = new FaultyRelay(S3Server.shared());
     private final S3Client client = relay.newClient();
     private final Store store = S3StoreProvider.open(S3Server.shared().newLocation(), client);
 
-    SignedReadTest() throws IOException {}
+    DirectCallsTest() throws IOException {}
 
     @AfterEach
     void close() throws IOException {
@@ -28,7 +30,7 @@ class SignedReadTest {
     }
 
     @Test
-    void aRepeatedReadKeepsItsSignatureAndSeesEveryChange() {
+    void aRepeatedReadSeesEveryChange() {
         byte[] second = new byte[1];
         for (byte content = 1; content <= 3; content++) {
             assertThat(store.read("a")).isNull();
@@ -39,12 +41,56 @@ class SignedReadTest {
             assertThat(second).containsExactly(content);
             store.delete(List.of("a"));
         }
+        assertThat(sentDirectly("GET")).isPositive();
+    }
 
-        List<String> reads = relay.requests().stream()
-                .filter(head ->
-                        head.startsWith("GET") && head.toLowerCase(Locale.ROOT).contains("invocation-id"))
-                .toList();
-        assertThat(reads.stream().distinct()).hasSizeLessThan(reads.size());
+    @Test
+    void otherObjectsAreWrittenMeasuredAndReadAfterThePrecedents() {
+        List<String> names = List.of("a", "b c/d+e", "f%20=g&h?i#j", "ü/日本~*'(k)", "l");
+        for (String name : names) {
+            byte[] content = name.getBytes(UTF_8);
+            assertThat(store.size(name)).isEqualTo(-1);
+            store.put(name, ByteBuffer.wrap(content));
+            assertThat(store.size(name)).isEqualTo(content.length);
+            assertThat(store.read(name)).isEqualTo(content);
+            byte[] last = new byte[1];
+            store.read(name, content.length - 1, last, 0, 1);
+            assertThat(last).containsExactly(content[content.length - 1]);
+        }
+
+        assertThat(store.list("", "", 10)).containsExactlyInAnyOrderElementsOf(names);
+        assertThat(Stream.of("GET", "HEAD", "PUT")).allMatch(method -> sentDirectly(method) > 0);
+    }
+
+    @Test
+    void aWriteGetsPastARefusalAndALostReply() {
+        List<FaultyRelay.Fault> faults = List.of(
+                FaultyRelay.error(400, "ExpiredToken"),
+                FaultyRelay.error(503, "SlowDown"),
+                FaultyRelay.error(500, "InternalError"),
+                FaultyRelay.LOSE_REPLY);
+        for (byte number = 0; number < faults.size(); number++) {
+            store.put("precedent", ByteBuffer.allocate(1));
+            relay.script(faults.get(number));
+            store.put("object" + number, ByteBuffer.wrap(new byte[] {number}));
+            assertThat(store.read("object" + number)).containsExactly(number);
+        }
+    }
+
+    @Test
+    void aSlowDownIsHeard() {
+        store.read("a");
+        relay.script(FaultyRelay.error(503, "SlowDown"));
+
+        assertThat(store.read("b")).isNull();
+        assertThat(store.isThrottled()).isTrue();
+    }
+
+    private long sentDirectly(String method) {
+        return relay.requests().stream()
+                .filter(head -> head.startsWith(method))
+                .filter(head -> !head.toLowerCase(Locale.ROOT).contains("invocation-id"))
+                .count();
     }
 
     @Test
