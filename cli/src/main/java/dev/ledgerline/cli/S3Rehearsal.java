@@ -46,6 +46,7 @@ final class S3Rehearsal {
             Store store = Stores.layered(Stores.open("s3://bucket/rehearsal"), resources);
             attempt(() -> store.create("a", ByteBuffer.allocate(1)));
             attempt(() -> store.create("a", ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1)));
+            attempt(() -> store.put("a", ByteBuffer.allocate(1)));
             attempt(() -> store.read("a"));
             attempt(() -> store.read("absent"));
             attempt(() -> store.size("a"));

@@ -92,13 +92,22 @@ class CommandsTest {
 
     @Test
     void aNamespaceIsListedAndCommentsAreShown() throws IOException {
-        product.output("create", "sales.orders", "--schema=id long, kg double", "--comment=Paid", "--column-comment=id=a=\"b");
+        product.output(
+                "create", "sales.orders", "--schema=id long, kg double", "--comment=Paid", "--column-comment=id=a=\"b");
         product.output("create", "sales.eu.orders", "--schema=id long");
         assertThat(product.output("tables", "--namespace=sales")).isEqualTo("sales.orders\n");
         assertThat(product.output("describe", "sales.orders")).contains("Paid", "a=\"b");
 
-        product.output("alter", "sales.orders", "--comment=", "--column-comment=id=", "--rename-column=kg:net", "--column-comment=net=Weighed, dry");
-        assertThat(product.output("describe", "sales.orders")).contains("Weighed, dry").doesNotContain("Paid", "a=");
+        product.output(
+                "alter",
+                "sales.orders",
+                "--comment=",
+                "--column-comment=id=",
+                "--rename-column=kg:net",
+                "--column-comment=net=Weighed, dry");
+        assertThat(product.output("describe", "sales.orders"))
+                .contains("Weighed, dry")
+                .doesNotContain("Paid", "a=");
     }
 
     @Test

@@ -75,6 +75,7 @@ public final class Coordinator implements AutoCloseable {
     private Coordinator(CoordinatorConfig config, Deque<AutoCloseable> parts) {
         this.parts = parts;
         Address address = new Address(config);
+        Stores.prepare(config.store());
         Tokens tokens = config.tokenFile() == null ? null : new Tokens(config.tokenFile());
         Guard guard = new Guard(tokens, address.isLoopback(), address.hosts());
         CoordinatorConfig.Tls pem = config.tls();

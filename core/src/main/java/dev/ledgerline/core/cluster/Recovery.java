@@ -138,7 +138,7 @@ public final class Recovery {
     }
 
     /**
-     * Reads the newest runs whole, and the manifests of all. A crash damages recent objects if any, and damage that is
+     * Reads the newest runs whole, and on a directory the manifests of all. A crash damages recent objects if any, and damage that is
      * found now costs no reader a broken plan. It also warms the cache.
      */
     public void checkOnce() {
@@ -163,17 +163,19 @@ public final class Recovery {
                 .toList();
         long[] bytesUpTo = runs.stream().mapToLong(run -> run.ref().bytes()).toArray();
         Arrays.parallelPrefix(bytesUpTo, Long::sum);
+        // A crash cannot tear an object store's objects, and the first plan would wait most of a second for them.
+        long mostBytes = storage.runs().isCached() ? CHECKED_AT_START_BYTES : CHECKED_IF_QUICK_BYTES;
         storage.resources().cores().forEachBlocking(runs.size(), i -> {
             MaskedRun run = storage.open(runs.get(i));
             run.dead().within(0, 1);
             if (bytesUpTo[i] <= CHECKED_AT_START_BYTES) {
                 run.run().verifyChecksums(() -> {});
-            } else {
+            } else if (!storage.runs().isCached()) {
                 run.run().part(0);
             }
         });
         long deadlineNanos = storage.platform().nanoTime() + CHECK_TIME.toNanos();
-        for (int i = 0; i < runs.size() && bytesUpTo[i] <= CHECKED_IF_QUICK_BYTES; i++) {
+        for (int i = 0; i < runs.size() && bytesUpTo[i] <= mostBytes; i++) {
             if (bytesUpTo[i] > CHECKED_AT_START_BYTES) {
                 checkUntil(deadlineNanos, storage.open(runs.get(i)).run());
             }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.DirectoryStore;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Daemons;
 import dev.ledgerline.core.store.CheckedStore;
 import dev.ledgerline.core.store.ScheduledStore;
 import dev.ledgerline.core.store.Store;
@@ -70,6 +71,20 @@ public final class Stores {
 
     private static CheckedStore checked(Store store, Resources resources) {
         return new CheckedStore(scheduled(store, resources), new StoreCheck(store, resources.platform()));
+    }
+
+    /** Begins to set up a remote store's client, which takes a third of a second. Sends nothing, and reports nothing. */
+    public static void prepare(String location) {
+        if (isRemote(location)) {
+            Daemons.named("store-client", () -> {
+                        try {
+                            find(location);
+                        } catch (LedgerlineException heardOnOpening) {
+                            // Whoever opens the store meets the same.
+                        }
+                    })
+                    .start();
+        }
     }
 
     /** Whether the location names an object store, and no directory. */

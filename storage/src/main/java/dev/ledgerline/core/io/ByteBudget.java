@@ -16,8 +16,8 @@ final class ByteBudget {
     private static final double MOST_RATE = 4.0 * (1 << 30);
     private static final double GROWTH_PER_SECOND = 0.25;
 
-    /** Until the store has slowed down once. A new process has its whole disk to fill. */
-    private static final double FIRST_GROWTH_PER_SECOND = 1;
+    /** While the log has not been slow lately. A new process has its disk to fill, and its cold code passes for a slow store. */
+    private static final double QUICK_GROWTH_PER_SECOND = 1;
 
     /** The least rate doubles in this much unbroken waiting, so that a backlog is worked off whatever the log says. */
     private static final double BACKLOG_SECONDS = 30;
@@ -30,11 +30,11 @@ final class ByteBudget {
     private final Platform platform;
     private final Lock turn;
     private double rate = FIRST_RATE;
-    private double growthPerSecond = FIRST_GROWTH_PER_SECOND;
     private double balance;
     private double backlogSeconds;
     private long settledNanos;
     private long spentNanos;
+    private long slowedNanos;
     private long loggedNanos;
     private long periodStartNanos;
     private int periodCalls;
@@ -46,6 +46,7 @@ final class ByteBudget {
         this.settledNanos = platform.nanoTime();
         this.spentNanos = settledNanos - RECENT_NANOS;
         this.loggedNanos = spentNanos;
+        this.slowedNanos = spentNanos;
         this.periodStartNanos = settledNanos;
     }
 
@@ -86,7 +87,7 @@ final class ByteBudget {
         }
         if (3 * periodSlowCalls >= periodCalls && now - spentNanos < RECENT_NANOS) {
             rate = Math.max(LEAST_RATE * (1 + backlogSeconds / BACKLOG_SECONDS), rate / 2);
-            growthPerSecond = GROWTH_PER_SECOND;
+            slowedNanos = now;
         }
         periodStartNanos = now;
         periodCalls = 0;
@@ -109,6 +110,7 @@ final class ByteBudget {
         double inDebt = Math.min(seconds, Math.max(0, -balance / rate));
         settledNanos = now;
         balance = Math.min(rate * LONGEST_BURST_SECONDS, balance + seconds * rate);
+        double growthPerSecond = now - slowedNanos < RECENT_NANOS ? GROWTH_PER_SECOND : QUICK_GROWTH_PER_SECOND;
         rate = Math.min(MOST_RATE, rate * (1 + growthPerSecond * inDebt));
         backlogSeconds = Math.max(0, backlogSeconds + inDebt - (seconds - inDebt));
         return now;

@@ -46,13 +46,25 @@ public final class Turns {
     private final Semaphore bulkTurns;
 
     private final AtomicLong cheapTurnsEnded = new AtomicLong();
-    private volatile long reservedUntilNanos;
+    private volatile Reserve reserve;
 
     // Guarded by this.
     private final Queue<Waiter> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.rankNanos - b.rankNanos));
     private int costlyRunning;
 
     private record Waiter(long rankNanos, long handicapNanos, boolean isBulk, Semaphore admitted) {}
+
+    /** Every large plan begins as cheap work. It keeps no core free once it has proven costly. A race only costs speed. */
+    private record Reserve(Effort latest, long ownUntilNanos, long earlierUntilNanos) {
+        long untilNanos() {
+            return latest.isCostly() ? earlierUntilNanos : ownUntilNanos;
+        }
+
+        Reserve after(Effort cheap, long nowNanos) {
+            return new Reserve(
+                    cheap, nowNanos + RESERVED_NANOS, cheap.equals(latest) ? earlierUntilNanos : untilNanos());
+        }
+    }
 
     private enum Turn {
         NONE,
@@ -70,7 +82,7 @@ public final class Turns {
         this.threadCpuNanos = threadCpuNanos;
         this.cheapTurns = new Semaphore(cores);
         this.bulkTurns = new Semaphore(cores, true);
-        this.reservedUntilNanos = nanoClock.getAsLong();
+        this.reserve = new Reserve(Effort.costly(), 0, nanoClock.getAsLong());
     }
 
     /** The calling thread is about to wait, and gives up any turn. Costly work takes another at its next slice. */
@@ -102,7 +114,7 @@ public final class Turns {
             return job.get();
         } finally {
             if (!effort.isCostly()) {
-                reservedUntilNanos = nanoClock.getAsLong() + RESERVED_NANOS;
+                reserve = reserve.after(effort, nanoClock.getAsLong());
             }
         }
     }
@@ -226,7 +238,7 @@ public final class Turns {
             if (!effort.isCostly() || (turn == Turn.COSTLY && !isSliceOver)) {
                 return;
             }
-            boolean isReserved = nowNanos - reservedUntilNanos < 0;
+            boolean isReserved = nowNanos - reserve.untilNanos() < 0;
             if (turn == Turn.CHEAP || !isReserved) {
                 leave();
             }

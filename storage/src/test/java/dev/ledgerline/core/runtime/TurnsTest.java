@@ -46,6 +46,32 @@ class TurnsTest {
     }
 
     @Test
+    void aLargePlanKeepsNoCoreFreeByHavingBegunAsCheapWork() {
+        Effort plan = new Effort();
+        turns.inTurn(plan, () -> true);
+        turns.inTurn(plan, () -> true);
+        plan.markCostly();
+
+        start("chunk", plan);
+        start("next chunk", plan);
+
+        assertThat(begun).containsExactly("chunk", "next chunk");
+    }
+
+    @Test
+    void norDoesItEndWhatOtherCheapWorkHasKeptFree() {
+        turns.inTurn(new Effort(), () -> true);
+        Effort plan = new Effort();
+        turns.inTurn(plan, () -> true);
+        plan.markCostly();
+
+        start("chunk", plan);
+        start("next chunk", plan);
+
+        assertThat(begun).containsExactly("chunk");
+    }
+
+    @Test
     void theCheapestGoesFirstButNobodyIsPassedForEver() {
         turns.inTurn(new Effort(), () -> true);
         Semaphore holder = start("holder", spent(10));

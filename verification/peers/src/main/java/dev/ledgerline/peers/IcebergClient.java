@@ -30,7 +30,8 @@ record IcebergClient(HttpClient http, URI route, IcebergFiles files, long versio
                     SERVER_HEAP_MEBIBYTES,
                     workspace,
                     scenario.folder().toString());
-            Process server = workspace.start(scenario.cores().pin(command).redirectError(ProcessBuilder.Redirect.INHERIT));
+            Process server =
+                    workspace.start(scenario.cores().pin(command).redirectError(ProcessBuilder.Redirect.INHERIT));
             scenario.cores().others().pinThisProcess();
             IcebergClient client = new IcebergClient(
                     HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(),

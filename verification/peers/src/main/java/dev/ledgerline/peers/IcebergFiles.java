@@ -1,13 +1,11 @@
 package dev.ledgerline.peers;
 
 import dev.ledgerline.bench.model.Column;
+import dev.ledgerline.bench.model.Columns;
 import dev.ledgerline.bench.model.FileEntry;
+import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Shape;
 import dev.ledgerline.bench.model.Shipments;
-import dev.ledgerline.bench.model.Columns;
-import dev.ledgerline.bench.model.Query;
-import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Expressions;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -19,6 +17,8 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;

@@ -23,6 +23,9 @@ import org.apache.iceberg.rest.responses.PlanTableScanResponseParser;
 public final class IcebergServer {
     private static final int REPLY_BUFFER_BYTES = 64 << 10;
 
+    /** More than any small plan has. */
+    private static final int FILES_PER_PAGE = 1 << 14;
+
     private IcebergServer() {}
 
     /** Takes the folder that holds the table, and prints its port. */
@@ -31,7 +34,14 @@ public final class IcebergServer {
         Catalog catalog = CachingCatalog.wrap(new HadoopCatalog(BareFileSystem.configuration(), arguments[0]));
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setExecutor(Executors.newFixedThreadPool(ServedPlans.CLIENTS));
-        server.createContext("/plan", exchange -> plan(catalog, exchange));
+        server.createContext("/plan", exchange -> {
+            try (exchange) {
+                plan(catalog, exchange);
+            } catch (RuntimeException | LinkageError failure) {
+                // The JDK's server would hang up without a word.
+                Thread.currentThread().getThreadGroup().uncaughtException(Thread.currentThread(), failure);
+            }
+        });
         server.start();
         System.out.println(server.getAddress().getPort());
     }
@@ -44,13 +54,12 @@ public final class IcebergServer {
                 TableIdentifier.of(IcebergTable.NAME),
                 PlanTableScanRequestParser.fromJson(request),
                 scan -> false,
-                scan -> Integer.MAX_VALUE);
+                scan -> FILES_PER_PAGE);
         CatalogHandlers.cancelPlanTableScan(plan.planId());
         exchange.sendResponseHeaders(200, 0);
         try (JsonGenerator reply = Json.mapper()
                 .createGenerator(new BufferedOutputStream(exchange.getResponseBody(), REPLY_BUFFER_BYTES))) {
             PlanTableScanResponseParser.toJson(plan, reply);
         }
-        exchange.close();
     }
 }

@@ -1,13 +1,12 @@
 package dev.ledgerline.peers;
 
-import dev.ledgerline.bench.model.Columns;
 import dev.ledgerline.bench.model.Query;
+import dev.ledgerline.bench.parts.Figure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import dev.ledgerline.bench.parts.Figure;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.apache.hadoop.conf.Configuration;
@@ -20,8 +19,6 @@ import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.hadoop.HadoopTables;
 import org.apache.iceberg.io.CloseableIterable;
 import org.jspecify.annotations.Nullable;

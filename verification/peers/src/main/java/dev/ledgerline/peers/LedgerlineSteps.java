@@ -113,7 +113,8 @@ final class LedgerlineSteps implements Contestant {
     private record Coordinator(Session session) implements ServedPlans.Server {
         @Override
         public ServedPlans.Planned plan(Query query) {
-            Observation seen = session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.COMPACT_ARROW, session.nowMicros());
+            Observation seen =
+                    session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.COMPACT_ARROW, session.nowMicros());
             return new ServedPlans.Planned(seen.version(), Objects.requireNonNull(seen.answer(), seen.failure()));
         }
 

@@ -77,7 +77,8 @@ final class ServedPlans {
             long versionBefore = newest.get();
             long began = nowMicros();
             figures.add(Measure.MIX_RATE_BESIDE_COMMITS.of(rate(MIX, RATE_TIME)));
-            figures.add(Measure.COMMIT_RATE_BESIDE_PLANS.of((newest.get() - versionBefore) * 1e6 / (nowMicros() - began)));
+            figures.add(
+                    Measure.COMMIT_RATE_BESIDE_PLANS.of((newest.get() - versionBefore) * 1e6 / (nowMicros() - began)));
             ended = true;
             Threads.await(commits);
         }

@@ -47,6 +47,7 @@ public final class StepProcess {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+DisplayVMOutputToStderr",
                 "-D" + LAUNCHER + "=" + System.getProperty(LAUNCHER),
                 "-Djava.io.tmpdir=" + workspace.newFolder("temporary"),
                 "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED",

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Writes files as one record batch of {@link ArrowFormat}'s schema, straight from the heap. */
 final class ArrowEncoder implements PlanFormat.Encoder {
     private final ArrowFrames frames = new ArrowFrames();
-    private final ArrowText paths = new ArrowText();
     private final ArrowText roots = new ArrowText();
     private final ArrowPartitions partitions;
     private final byte @Nullable [] root;
     private final ImportedFiles imported;
     private final @Nullable ArrowStats stats;
+    private ByteBuffer pathOffsets = ArrowFrames.allocate(0);
     private ByteBuffer sizes = ArrowFrames.allocate(0);
     private ByteBuffer modificationTimes = ArrowFrames.allocate(0);
 
@@ -34,14 +34,13 @@ final class ArrowEncoder implements PlanFormat.Encoder {
     @Override
     public ByteBuffer encode(EntryBatch files) {
         int rows = files.count();
-        paths.start(rows);
         roots.start(root == null ? 0 : rows);
         partitions.start(rows);
         sizes = ArrowFrames.reuse(sizes, rows * Long.BYTES);
         modificationTimes = ArrowFrames.reuse(modificationTimes, rows * Long.BYTES);
         addEntries(files);
 
-        paths.addTo(frames);
+        addPaths(files);
         frames.addArray(rows, 0, ArrowText.NO_NULLS, sizes.flip());
         frames.addArray(rows, 0, ArrowText.NO_NULLS, modificationTimes.flip());
         partitions.addTo(frames);
@@ -54,11 +53,21 @@ final class ArrowEncoder implements PlanFormat.Encoder {
         return frames.endBatch(rows);
     }
 
+    /** A batch holds them as Arrow does. */
+    private void addPaths(EntryBatch files) {
+        int rows = files.count();
+        pathOffsets = ArrowFrames.reuse(pathOffsets, (rows + 1) * Integer.BYTES);
+        pathOffsets.asIntBuffer().put(files.pathOffsets(), 0, rows + 1);
+        frames.addArray(
+                rows,
+                0,
+                ArrowText.NO_NULLS,
+                pathOffsets.limit((rows + 1) * Integer.BYTES),
+                ByteBuffer.wrap(files.pathBytes(), 0, files.pathOffsets()[rows]));
+    }
+
     private void addEntries(EntryBatch files) {
-        int[] offsets = files.pathOffsets();
         for (int i = 0; i < files.count(); i++) {
-            paths.bytes().raw(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]);
-            paths.endValue(true);
             sizes.putLong(files.size(i));
             modificationTimes.putLong(files.modificationTime(i));
             partitions.add(files.partitionValues(), files.partitionId(i));

@@ -41,8 +41,11 @@ final class PathTemplates {
             byEntry = new PathTemplate[files.count() + files.count() / 8];
         }
         int[] offsets = files.pathOffsets();
+        spared.clear();
         for (int i = 0; i < files.count(); i++) {
-            spared.set(i, files.isSpared(i, imported));
+            if (files.isSpared(i, imported)) {
+                spared.set(i);
+            }
             if (i == 0 || !isAlike(files, i, i - 1) || !tryAdd(byEntry[i - 1], files, i)) {
                 Key key = keyOf(
                         files, i, PathTemplate.Digits.hash(files.pathBytes(), offsets[i], offsets[i + 1] - offsets[i]));

@@ -73,6 +73,10 @@ public final class Job {
             describe(session.model().spec(), workspace, settings, out);
             HeapRoom.makeFor(session);
             Duration lead = Duration.ofMillis(LEAD_MILLIS + load.writers());
+            Lines.print(
+                    out,
+                    "The load begins %.1f s after the coordinators' launch",
+                    cluster.secondsSinceStart() + lead.toMillis() / 1e3);
             Instant start = Instant.now().plus(lead);
             long startNanos = System.nanoTime() + lead.toNanos();
             Future<String> warmUpTraffic = timers.submit(() -> {

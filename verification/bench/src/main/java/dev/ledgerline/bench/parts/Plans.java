@@ -1,12 +1,14 @@
 package dev.ledgerline.bench.parts;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.bench.history.LoadSettings;
 import dev.ledgerline.bench.history.Observation;
 import dev.ledgerline.bench.history.Oracle;
 import dev.ledgerline.bench.history.RequestClass;
 import dev.ledgerline.bench.load.Session;
 import dev.ledgerline.bench.model.Arrivals;
+import dev.ledgerline.bench.model.Fingerprint;
 import dev.ledgerline.bench.model.Queries;
 import dev.ledgerline.bench.model.Query;
 import dev.ledgerline.bench.model.Shipments;
@@ -16,9 +18,13 @@ import dev.ledgerline.bench.rig.Cluster;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.Directories;
 import dev.ledgerline.bench.rig.Workspace;
+import dev.ledgerline.client.LedgerlineClient;
+import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.PlanFormat;
+import dev.ledgerline.client.TableClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -94,26 +100,47 @@ public final class Plans {
         List<Double> health = new ArrayList<>();
         List<Double> plan = new ArrayList<>();
         List<Double> needle = new ArrayList<>();
+        List<Observation> expected;
+        List<String> conditions;
+        try (Cluster cluster = new Cluster(workspace, settings);
+                Session session = cluster.newSession(NO_LOAD)) {
+            Queries queries = new Queries(session.model());
+            SplittableRandom random = new SplittableRandom(1);
+            List<Query> asked = List.of(queries.minutes(random, session.newestPosition()), queries.needle(random));
+            expected = asked.stream()
+                    .map(query ->
+                            session.plan(RequestClass.FINAL_CHECK, query, PlanFormat.JSON_LINES, session.nowMicros()))
+                    .toList();
+            conditions = asked.stream().map(session::sql).toList();
+            Timing.requireRight(session.history());
+        }
         for (int start = 0; start < STARTS; start++) {
-            try (Cluster cluster = new Cluster(workspace, settings)) {
+            // A session would first ask for the table's description and history.
+            try (Cluster cluster = new Cluster(workspace, settings);
+                    LedgerlineClient client = LedgerlineClient.connect(cluster.urls())) {
                 health.add(cluster.secondsSinceStart());
-                try (Session session = cluster.newSession(NO_LOAD)) {
-                    Queries queries = new Queries(session.model());
-                    SplittableRandom random = new SplittableRandom(start);
-                    Query minutes = queries.minutes(random, session.newestPosition());
-                    session.plan(RequestClass.MINUTES, minutes, PlanFormat.JSON_LINES, session.nowMicros());
-                    plan.add(cluster.secondsSinceStart());
-                    session.plan(
-                            RequestClass.NEEDLE, queries.needle(random), PlanFormat.JSON_LINES, session.nowMicros());
-                    needle.add(cluster.secondsSinceStart());
-                    Timing.requireRight(session.history());
-                }
+                repeat(client.table(workspace.table()), conditions.get(0), expected.get(0));
+                plan.add(cluster.secondsSinceStart());
+                repeat(client.table(workspace.table()), conditions.get(1), expected.get(1));
+                needle.add(cluster.secondsSinceStart());
             }
         }
         return List.of(
                 Measure.START_TO_HEALTH.ofSeconds(Timing.median(health)),
                 Measure.START_TO_PLAN.ofSeconds(Timing.median(plan)),
                 Measure.START_TO_NEEDLE.ofSeconds(Timing.median(needle)));
+    }
+
+    private static void repeat(TableClient table, String condition, Observation earlier) {
+        Fingerprint.Builder files = new Fingerprint.Builder();
+        try (Plan plan = table.plan(PlanRequest.where(condition))) {
+            plan.forEach(file -> files.add(file.path(), file.size()));
+        }
+        Fingerprint right = Objects.requireNonNull(earlier.answer());
+        if (right.falseFiles().isEmpty() && !files.build().equals(right)) {
+            throw new IllegalStateException(
+                    "The plan of [" + condition + "] is " + files.build() + " instead of " + right + ".");
+        }
     }
 
     private static EmbeddedPlanner embed(Workspace workspace, ClusterSettings settings) {
