@@ -268,6 +268,16 @@ class IoSchedulingTest {
     }
 
     @Test
+    void aNewProcessSoonFillsItsDiskAsFastAsAWideStoreAllows() {
+        run(() -> {
+            fillAhead(() -> 20, 0);
+            callLog(Kind.READ, 50, 4, () -> 20);
+        });
+
+        assertThat(io.backgroundBytesPerSecond()).isGreaterThan(400 << 20);
+    }
+
+    @Test
     void norDoTheManyCallsOfABusyLogBesideCollections() {
         run(() -> {
             fillAhead(() -> distant(25, 100) + 12, 2000);

@@ -24,6 +24,10 @@ final class ByteBudget {
 
     private static final double LONGEST_BURST_SECONDS = 0.02;
     private static final long RECENT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** Longer than slow growth takes to regain a halved rate, so a store that is really narrow never sees the quick. */
+    private static final long CAUTIOUS_NANOS = Duration.ofSeconds(4).toNanos();
+
     private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
     private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -46,7 +50,7 @@ final class ByteBudget {
         this.settledNanos = platform.nanoTime();
         this.spentNanos = settledNanos - RECENT_NANOS;
         this.loggedNanos = spentNanos;
-        this.slowedNanos = spentNanos;
+        this.slowedNanos = settledNanos - CAUTIOUS_NANOS;
         this.periodStartNanos = settledNanos;
     }
 
@@ -110,7 +114,7 @@ final class ByteBudget {
         double inDebt = Math.min(seconds, Math.max(0, -balance / rate));
         settledNanos = now;
         balance = Math.min(rate * LONGEST_BURST_SECONDS, balance + seconds * rate);
-        double growthPerSecond = now - slowedNanos < RECENT_NANOS ? GROWTH_PER_SECOND : QUICK_GROWTH_PER_SECOND;
+        double growthPerSecond = now - slowedNanos < CAUTIOUS_NANOS ? GROWTH_PER_SECOND : QUICK_GROWTH_PER_SECOND;
         rate = Math.min(MOST_RATE, rate * (1 + growthPerSecond * inDebt));
         backlogSeconds = Math.max(0, backlogSeconds + inDebt - (seconds - inDebt));
         return now;
