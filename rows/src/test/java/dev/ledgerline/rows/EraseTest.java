@@ -320,8 +320,9 @@ class EraseTest {
                 boolean isWrite = !call.is("GET", ".*") && !call.is("POST", ".*/files");
                 return left.addAndGet(isWrite ? -1 : 0) < 0 ? Proxy.Answer.ofItsOwn(403) : call.forward();
             })) {
-                Throwable death = catchThrowable(() -> new Rows(proxy.client).erase("t", WHERE, RewriteOptions.DEFAULTS, PATIENCE));
-assertThat(death != null).isEqualTo(left.get() < 0);
+                Throwable death = catchThrowable(
+                        () -> new Rows(proxy.client).erase("t", WHERE, RewriteOptions.DEFAULTS, PATIENCE));
+                assertThat(death != null).isEqualTo(left.get() < 0);
             }
             if (left.get() < 0) {
                 erase();

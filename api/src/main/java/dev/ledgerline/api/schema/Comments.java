@@ -37,7 +37,7 @@ public final class Comments {
         return new Field(field.name(), field.type(), field.nullable(), metadata);
     }
 
-    /** @param comments by column or field, named as in {@link ColumnChanges}. Null or empty removes one */
+    /** Sets those of columns or fields, which are named as in {@link ColumnChanges}. Null or empty removes one. */
     public static TableDefinition changing(TableDefinition table, Map<String, ? extends @Nullable String> comments) {
         List<FieldNode> columns = table.nodes();
         Map<Integer, String> byId = new HashMap<>();

@@ -51,7 +51,7 @@ public final class StatementBoard {
         void answer(@Nullable Statement statement);
     }
 
-    /** @param statements those that it holds from this coordinator */
+    /** One that listens here, with the number of statements that it holds from this coordinator. */
     public record Worker(String id, String address, long statements) {}
 
     private record Waiting(String worker, Listener listener, long untilTick) {}
