@@ -65,7 +65,7 @@ Not counted: each follower still proves its store and joins the witnesses for ea
 
 A read needs the look at the tenure only because a probe may revoke a term and then serve its unconfirmed slot. If it waited for a fence, reads would ask three questions. But a loss that one process finds would then stop the others' reads only at their next audit.
 
-Witnesses, which would take the store out of a read's path, are not built. They need no further format.
+[Witnesses](witnesses.md), which take the store out of a read's path, came later.
 
 ## Checks
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -48,6 +49,9 @@ final class ClusterCommand implements Callable<Integer> {
             description = "Each coordinator's --memory (${DEFAULT-VALUE}).")
     private String memory = "1GiB";
 
+    @Mixin
+    private ProofOption proof = new ProofOption();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (coordinators < 1 || workers < 0) {
@@ -58,7 +62,16 @@ final class ClusterCommand implements Callable<Integer> {
         List<Process> started = new ArrayList<>();
         for (int i = 0; i < coordinators; i++) {
             started.add(children.start(
-                    "coordinator", i, "--store", store, "--listen", "127.0.0.1:" + port(i), "--memory", memory));
+                    "coordinator",
+                    i,
+                    "--store",
+                    store,
+                    "--listen",
+                    "127.0.0.1:" + port(i),
+                    "--memory",
+                    memory,
+                    "--proof",
+                    proof.value().name()));
         }
         List<String> urls = new ArrayList<>();
         for (Process coordinator : started) {

@@ -26,6 +26,9 @@ final class CoordinatorCommand implements Callable<Integer> {
     @Mixin
     private LocalOptions local = new LocalOptions();
 
+    @Mixin
+    private ProofOption proof = new ProofOption();
+
     @Option(
             names = "--listen",
             paramLabel = "HOST:PORT",
@@ -90,7 +93,8 @@ final class CoordinatorCommand implements Callable<Integer> {
                 .withSpillCapBytes(local.spillCapBytes())
                 .withTokenFile(tokenFile)
                 .withTls(tls())
-                .withPlainHttp(plainHttp);
+                .withPlainHttp(plainHttp)
+                .withProof(proof.value());
     }
 
     private CoordinatorConfig.@Nullable Tls tls() {

@@ -1,5 +1,6 @@
 package dev.ledgerline.server;
 
+import dev.ledgerline.core.tenure.ReadProof;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ public record CoordinatorConfig(
         long heapBytes,
         @Nullable Path tokenFile,
         @Nullable Tls tls,
-        boolean plainHttp) {
+        boolean plainHttp,
+        ReadProof proof) {
 
     /** A certificate chain and its private key, both as PEM files. */
     public record Tls(Path certificate, Path key) {}
@@ -32,41 +34,47 @@ public record CoordinatorConfig(
     /** A free loopback port, a spill cap of 20 GiB and the whole heap. */
     public static CoordinatorConfig of(String store, Path localDir) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        return new CoordinatorConfig(store, localDir, "127.0.0.1:0", null, 20L << 30, heapBytes, null, null, false);
+        return new CoordinatorConfig(
+                store, localDir, "127.0.0.1:0", null, 20L << 30, heapBytes, null, null, false, ReadProof.STORE);
     }
 
     public CoordinatorConfig withListen(String listen) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withAdvertisedUrl(@Nullable String advertisedUrl) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withSpillCapBytes(long spillCapBytes) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withHeapBytes(long heapBytes) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withTokenFile(@Nullable Path tokenFile) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withTls(@Nullable Tls tls) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withPlainHttp(boolean plainHttp) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+    }
+
+    public CoordinatorConfig withProof(ReadProof proof) {
+        return new CoordinatorConfig(
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 }

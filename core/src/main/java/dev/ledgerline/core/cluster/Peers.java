@@ -4,6 +4,7 @@ import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.tenure.Witness;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,11 @@ public interface Peers {
 
     /** See {@link Members.Line}. */
     default CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** See {@link Witness.Line}. */
+    default CompletableFuture<Optional<Witness.Answer>> askWitness(String address, Witness.Question question) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

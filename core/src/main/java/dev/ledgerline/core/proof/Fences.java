@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * log is settled by the next term's fence, whose writer reads the log only once the term has ended. Thread-safe.
  */
 public final class Fences {
-    /** Whoever has ended a term has long written its fence by then. */
+    /** Whoever has ended a term has long written its fence by then, unless it waits for witnesses. */
     public static final Duration WRITTEN_WITHIN = Duration.ofSeconds(1);
 
     private static final Duration LOOKS_APART = Duration.ofMillis(25);
@@ -55,7 +55,8 @@ public final class Fences {
         long ordinal = found.termOrdinal();
         Term last = found.lastTerm();
         Duration waited = last == null ? Duration.ZERO : liveness.sinceEndOfTenure(last);
-        long deadlineNanos = platform.nanoTime() + WRITTEN_WITHIN.minus(waited).toNanos();
+        long deadlineNanos =
+                platform.nanoTime() + liveness.fencedWithin(last).minus(waited).toNanos();
         while (true) {
             boolean isKnown = log.terms().newest() > ordinal;
             Slot next = log.terms().readFence(ordinal + 1);

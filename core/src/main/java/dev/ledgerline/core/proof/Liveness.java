@@ -7,6 +7,8 @@ import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.tenure.Panel;
+import dev.ledgerline.core.tenure.ReadProof;
 import dev.ledgerline.core.tenure.Tenure;
 import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.core.tenure.Term;
@@ -99,7 +101,7 @@ public final class Liveness {
         return term.tenure() == null ? log.isUnended(term.id()) : looked(term).holds(term.id());
     }
 
-    /** Whether a durable record ends it. A term whose marker is absent, or whose record is damaged, has neither this nor {@link #isUnended}. */
+    /** Whether durable records end it, and no witness proves it. A term whose marker is absent, or whose record is damaged, has neither this nor {@link #isUnended}. */
     public boolean hasEnded(Term term) {
         return term.tenure() == null
                 ? log.markers().hasEnded(term.id())
@@ -109,6 +111,23 @@ public final class Liveness {
     /** For how long this process has known that the term's whole tenure has ended. Reads nothing. */
     public Duration sinceEndOfTenure(Term term) {
         return term.tenure() == null ? Duration.ZERO : tenureOf(term).sinceEnd();
+    }
+
+    /** By when whoever has ended the term has long written the next fence. Reads nothing. */
+    public Duration fencedWithin(@Nullable Term term) {
+        return term == null || term.tenure() == null
+                ? Fences.WRITTEN_WITHIN
+                : Fences.WRITTEN_WITHIN.plus(tenureOf(term).longestRelease());
+    }
+
+    /** Whether this process's reads may rest on witnesses. */
+    public boolean takesWitnesses() {
+        return tenures.readProof() == ReadProof.WITNESSES;
+    }
+
+    /** Those of a term of this process. Null if it has none. */
+    public @Nullable Panel panelOf(Entry.Fence own) {
+        return own.tenure() == null || !own.marked() ? null : tenures.panelOf(own.tenure());
     }
 
     /** Whether the term after that of {@code last} has a tenure. No log goes back to markers. */

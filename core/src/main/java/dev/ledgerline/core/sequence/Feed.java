@@ -61,8 +61,13 @@ public final class Feed {
      *
      * @param proof see {@link StoreProof}
      * @param isForProof asks instead for a {@link SequencerProof} of the slot {@code after}
+     * @param takesWitnesses whether that proof may rest on them
      */
-    public record Question(long term, long after, long proof, boolean isForProof) {
+    public record Question(long term, long after, long proof, boolean isForProof, boolean takesWitnesses) {
+        public Question(long term, long after, long proof, boolean isForProof) {
+            this(term, after, proof, isForProof, false);
+        }
+
         public Question(long term, long after, long proof) {
             this(term, after, proof, false);
         }

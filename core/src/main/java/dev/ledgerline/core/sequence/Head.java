@@ -2,7 +2,6 @@ package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
-import dev.ledgerline.core.io.SharedRead;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
@@ -15,6 +14,7 @@ import dev.ledgerline.core.proof.Audit;
 import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.proof.Proving;
 import dev.ledgerline.core.proof.SetBackCheck;
 import dev.ledgerline.core.proof.TermProof;
 import dev.ledgerline.core.proof.TermProof.Claim;
@@ -71,7 +71,7 @@ public final class Head {
     private final AtomicReference<@Nullable Proof> lastProof = new AtomicReference<>();
     private volatile long movedNanos;
     private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
-    private volatile Function<Claim, SharedRead.@Nullable Wait> sequencersProof = claim -> null;
+    private volatile Function<Claim, @Nullable Proving> sequencersProof = claim -> null;
     private volatile Predicate<Entry.Fence> outlasts = term -> false;
 
     /** Checks of the store that began no sooner than {@code begunNanos}, and showed the state at {@code slot} to be current. */
@@ -180,8 +180,8 @@ public final class Head {
      */
     private <T> @Nullable Supplier<T> outcomeInTerm(
             Function<TableState, T> work, TableState known, Entry.Fence term, Consumer<TableState> proven) {
-        SharedRead.Wait relayed = leads(known) ? null : sequencersProof.apply(new Claim(term, LogCheck.lastOf(known)));
-        SharedRead.Wait proof = relayed;
+        Proving relayed = leads(known) ? null : sequencersProof.apply(new Claim(term, LogCheck.lastOf(known)));
+        Proving proof = relayed;
         try {
             long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
             TableState likely = peek();
@@ -191,7 +191,7 @@ public final class Head {
             Claim claim = new Claim(term, LogCheck.lastOf(likely));
             proof = relayed == null ? beginProof(claim) : relayed;
             Supplier<T> outcome = outcomeOf(work, likely);
-            if (!awaitProof(proof) && (relayed == null || !awaitProof(proofs.begin(Purpose.READ, claim)))) {
+            if (!awaitProof(proof) && (relayed == null || !awaitProof(beginProof(claim)))) {
                 return null;
             }
             proven.accept(likely);
@@ -203,14 +203,14 @@ public final class Head {
         }
     }
 
-    /** For a read that has arrived, here or at a follower. */
-    SharedRead.Wait beginProof(Claim claim) {
+    private Proving beginProof(Claim claim) {
         Sequencer own = leadership.sequencer();
-        boolean isAmidWrites = own != null && claim.term().tenure() != null && own.isAmidWritesOf(claim.term());
-        return proofs.begin(isAmidWrites ? Purpose.READ_AMID_WRITES : Purpose.READ, claim);
+        return own != null && own.term() == claim.term().term()
+                ? own.beginProof(claim, liveness.takesWitnesses())
+                : new Proving(proofs.begin(Purpose.READ, claim));
     }
 
-    private static boolean awaitProof(SharedRead.Wait proof) {
+    private static boolean awaitProof(Proving proof) {
         return Trace.get(Phase.PROOF, proof::await);
     }
 
@@ -286,7 +286,7 @@ public final class Head {
     }
 
     /** Has a follower's reads wait for what {@code proof} begins, unless that is null. See also {@link HighWatermark#tellWith}. */
-    void askForProofsWith(Function<Claim, SharedRead.@Nullable Wait> proof, Predicate<Claim> tell) {
+    void askForProofsWith(Function<Claim, @Nullable Proving> proof, Predicate<Claim> tell) {
         sequencersProof = proof;
         watermark.tellWith(tell);
     }

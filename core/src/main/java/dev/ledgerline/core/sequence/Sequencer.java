@@ -10,12 +10,17 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Transitions;
 import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.proof.Proving;
+import dev.ledgerline.core.proof.TermProof.Claim;
+import dev.ledgerline.core.proof.TermProof.Purpose;
+import dev.ledgerline.core.proof.WitnessProof;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
+import dev.ledgerline.core.tenure.Panel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -57,6 +62,7 @@ public final class Sequencer {
     private final Platform platform;
     private final Cores cores;
     private final LayoutHold layout;
+    private final @Nullable WitnessProof witnesses;
     private final RecentSlots recent = new RecentSlots();
     private final AtomicInteger beginningSeveral = new AtomicInteger();
 
@@ -66,6 +72,7 @@ public final class Sequencer {
     private boolean drafting = true;
     private boolean ended;
     private boolean isDraining;
+    private boolean hasSentItsEnd;
     private Forgetting forgetting = Forgetting.NONE;
 
     /** @param start the state that the takeover ended with */
@@ -79,6 +86,10 @@ public final class Sequencer {
         this.platform = storage.platform();
         this.cores = storage.resources().cores();
         this.layout = new LayoutHold(platform);
+        Panel panel = head.liveness().panelOf(fence);
+        this.witnesses = panel == null
+                ? null
+                : new WitnessProof(panel, head.proof(), storage.resources().io(), platform);
         this.pipeline = new Pipeline(head, log.milestones(), platform, recent, start, this::end);
     }
 
@@ -260,9 +271,18 @@ public final class Sequencer {
         return pipeline.isYoungerThan(WORD_LASTS);
     }
 
-    /** Whether this is that term, and has slots in flight after which it goes on. */
-    synchronized boolean isAmidWritesOf(Entry.Fence term) {
-        return !ended && !pipeline.isEmpty() && term.equals(pipeline.tip().sequencer());
+    /** For a read of this term that has arrived, here or at a follower. */
+    Proving beginProof(Claim claim, boolean takesWitnesses) {
+        boolean goesOn;
+        boolean isAmidWrites;
+        synchronized (this) {
+            // A term that ends itself leaves no record.
+            goesOn = fence.tenure() != null && !ended && !isDraining && !hasSentItsEnd;
+            isAmidWrites = goesOn && !pipeline.isEmpty();
+        }
+        return goesOn && takesWitnesses && witnesses != null
+                ? witnesses.begin(claim)
+                : new Proving(head.proof().begin(isAmidWrites ? Purpose.READ_AMID_WRITES : Purpose.READ, claim));
     }
 
     /** Pings ask this, and must not queue behind a crowd of commits. */
@@ -469,6 +489,7 @@ public final class Sequencer {
         }
         InFlightSlot flight = new InFlightSlot(draft, fence, pipeline.reached(), log, check, head.check(), platform);
         pipeline.add(flight);
+        hasSentItsEnd |= !fence.equals(draft.result().sequencer());
         return flight;
     }
 

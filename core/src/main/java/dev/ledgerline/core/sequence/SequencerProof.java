@@ -5,6 +5,7 @@ import dev.ledgerline.core.io.SharedRead;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.LogCheck;
+import dev.ledgerline.core.proof.Proving;
 import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.proof.TermProof;
 import dev.ledgerline.core.proof.TermProof.Claim;
@@ -72,19 +73,21 @@ public final class SequencerProof {
         boolean holds = term != null
                 && term.term() == question.term()
                 && newest.slot() >= Math.max(confirmed, question.after())
-                && head.beginProof(new Claim(term, LogCheck.lastOf(newest))).await();
+                && sequencer
+                        .beginProof(new Claim(term, LogCheck.lastOf(newest)), question.takesWitnesses())
+                        .await();
         return holds ? HOLDS.clone() : new byte[0];
     }
 
     /** Null if this process must ask the store itself. */
-    private SharedRead.@Nullable Wait begin(Claim claim) {
+    private @Nullable Proving begin(Claim claim) {
         Miss miss = lastMiss;
         boolean isPaused =
                 miss != null && miss.term == claim.term().term() && platform.nanoTime() - miss.nanos < PAUSE.toNanos();
         boolean mayAsk = isOffered.test(claim.term().address())
                 && !isPaused
                 && !table.log().binding().hasEnded();
-        return mayAsk ? io.newWait(SharedRead.Haste.RELAYED).require(calls, claim) : null;
+        return mayAsk ? new Proving(io.newWait(SharedRead.Haste.RELAYED).require(calls, claim)) : null;
     }
 
     private boolean ask(Claim claim) {
@@ -112,7 +115,12 @@ public final class SequencerProof {
         long term = claim.term().term();
         return line.ask(
                 claim.term().address(),
-                () -> new Feed.Question(term, claim.slot().number(), storeProof.present(term), true),
+                () -> new Feed.Question(
+                        term,
+                        claim.slot().number(),
+                        storeProof.present(term),
+                        true,
+                        table.head().liveness().takesWitnesses()),
                 PATIENCE);
     }
 }

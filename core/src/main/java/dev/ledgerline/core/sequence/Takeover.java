@@ -6,7 +6,6 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.replay.VacuumWitnesses;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
-import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.runtime.IoClass;
@@ -174,7 +173,8 @@ public final class Takeover {
         } else if (!own.equals(ended)) {
             ended = own;
             endedNanos = platform.nanoTime();
-        } else if (platform.nanoTime() - endedNanos >= Fences.WRITTEN_WITHIN.toNanos()) {
+        } else if (platform.nanoTime() - endedNanos
+                >= liveness.fencedWithin(own.asTerm()).toNanos()) {
             renew(own);
         }
     }

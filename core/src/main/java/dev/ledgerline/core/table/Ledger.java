@@ -24,7 +24,9 @@ import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.tenure.ReadProof;
 import dev.ledgerline.core.tenure.Tenures;
+import dev.ledgerline.core.tenure.Witness;
 import dev.ledgerline.core.upkeep.compaction.Compactor;
 import dev.ledgerline.core.upkeep.erasure.MemberCaches;
 import dev.ledgerline.core.upkeep.pack.Census;
@@ -58,6 +60,7 @@ public final class Ledger implements AutoCloseable {
     private final Planner planner;
     private final Members members;
     private final Catalog catalog;
+    private final Tenures tenures;
     private final OpenTables tables;
     private final NameChanges names;
     private final Migration migration;
@@ -75,6 +78,10 @@ public final class Ledger implements AutoCloseable {
     private final Resignation resignation;
 
     public Ledger(Store root, Resources resources, Peers peers) {
+        this(root, resources, peers, ReadProof.STORE);
+    }
+
+    public Ledger(Store root, Resources resources, Peers peers, ReadProof proof) {
         this.root = root;
         this.resources = resources;
         this.planner = new Planner(resources);
@@ -82,7 +89,7 @@ public final class Ledger implements AutoCloseable {
         StoreProbe probe = new StoreProbe(resources.platform(), members.id());
         this.catalog = new Catalog(root, resources);
         this.clock = TableLog.newClock(root, resources);
-        Tenures tenures = new Tenures(root, resources);
+        this.tenures = new Tenures(root, resources, members.id(), this::witnesses, peers::askWitness, proof);
         this.tables = new OpenTables(
                 resources,
                 catalog,
@@ -270,6 +277,17 @@ public final class Ledger implements AutoCloseable {
             caches.dropHere(open == null ? null : open.log(), beforeSlot);
         }
         return isMeant;
+    }
+
+    /** Answers {@link Peers#askWitness}, from memory. */
+    public Optional<Witness.Answer> answerAsWitness(Witness.Question question) {
+        return tenures.answer(question);
+    }
+
+    private List<Witness> witnesses() {
+        return members.alive().stream()
+                .map(member -> new Witness(member.id(), member.address()))
+                .toList();
     }
 
     /** A task for a worker. Tables take turns. */

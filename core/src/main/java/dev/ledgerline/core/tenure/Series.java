@@ -11,6 +11,7 @@ import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -86,6 +87,17 @@ final class Series {
         return known.endsAll() || known.revoked.contains(term);
     }
 
+    /** The newest record that is known, or null if that is damaged. Reads nothing. */
+    @Nullable
+    Ending known() {
+        return newest().ending;
+    }
+
+    /** When this process learned of that record. */
+    long knownSinceNanos() {
+        return newest().seenNanos;
+    }
+
     /** Whether it is worth beginning a term in. Reads nothing. */
     boolean isOpen() {
         return newest().isOpen();
@@ -159,7 +171,8 @@ final class Series {
 
     /** Ends all its terms. Of the threads that ask for that, one writes. */
     void end() {
-        appendUntil(() -> newest().endsAll(), () -> Ending.ALL);
+        appendUntil(() -> newest().endsAll(), () -> Objects.requireNonNullElse(known(), Ending.NONE)
+                .endingAll());
     }
 
     /** Ends one term. Those that wait together share a record. */
@@ -175,12 +188,33 @@ final class Series {
     private Ending revoking(long term) {
         Ending last = newest().ending;
         return last == null
-                ? Ending.ALL
+                ? Ending.NONE.endingAll()
                 : new Ending(
                         false,
                         Stream.concat(Stream.concat(last.revoked().stream(), Stream.of(term)), doomed.stream())
                                 .distinct()
-                                .toList());
+                                .toList(),
+                        last.witnesses());
+    }
+
+    /**
+     * Names these witnesses, unless the tenure has ended. It always takes a new record, whose number is then not free for an
+     * earlier call's that lands late.
+     */
+    void name(List<Witness> witnesses) {
+        long before = newest().number;
+        appendUntil(
+                () -> {
+                    Newest known = newest();
+                    return known.endsAll()
+                            || (known.number > before
+                                    && known.ending != null
+                                    && known.ending.witnesses().equals(witnesses));
+                },
+                () -> {
+                    Ending last = known();
+                    return last == null ? Ending.NONE.endingAll() : new Ending(false, last.revoked(), witnesses);
+                });
     }
 
     private void appendUntil(BooleanSupplier isDone, Supplier<Ending> next) {

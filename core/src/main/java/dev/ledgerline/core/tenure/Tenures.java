@@ -10,6 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tenures of a store, as one process knows them. Thread-safe. */
@@ -27,7 +31,13 @@ public final class Tenures {
     private final Resources resources;
     private final Platform platform;
 
+    private final long process;
+    private final Supplier<List<Witness>> members;
+    private final WitnessCalls calls;
+    private final ReadProof proof;
+
     // Guarded by this.
+    private final Map<Long, Panel> panels = new HashMap<>();
     private final Map<Long, Tenure> own = new HashMap<>();
     private final Map<Long, Tenure> others = new LinkedHashMap<>(16, 0.75f, true);
     private @Nullable Tenure current;
@@ -36,7 +46,32 @@ public final class Tenures {
     private volatile boolean areInUse;
     private volatile @Nullable Long askedNanos;
 
+    /** For a process that is no witness, and calls none. */
     public Tenures(Store root, Resources resources) {
+        this(
+                root,
+                resources,
+                0,
+                List::of,
+                (address, question) -> CompletableFuture.completedFuture(Optional.empty()),
+                ReadProof.STORE);
+    }
+
+    /**
+     * @param process the id of this one
+     * @param members the living coordinators, this one among them
+     */
+    public Tenures(
+            Store root,
+            Resources resources,
+            long process,
+            Supplier<List<Witness>> members,
+            Witness.Line line,
+            ReadProof proof) {
+        this.process = process;
+        this.members = members;
+        this.calls = new WitnessCalls(resources.platform(), line);
+        this.proof = proof;
         this.root = root;
         this.resources = resources;
         this.platform = resources.platform();
@@ -75,6 +110,7 @@ public final class Tenures {
     public synchronized Term newTerm() {
         if (current == null || !current.isOpen() || termsOfCurrent == MOST_TERMS) {
             own.values().removeIf(tenure -> !tenure.isOpen());
+            panels.keySet().retainAll(own.keySet());
             current = open(platform.randomLong(), true);
             own.put(current.id(), current);
             termsOfCurrent = 0;
@@ -102,12 +138,56 @@ public final class Tenures {
         }
     }
 
+    public ReadProof readProof() {
+        return proof;
+    }
+
+    /** The witnesses of one of this process's tenures. Null if it uses none. */
+    public @Nullable Panel panelOf(long id) {
+        if (proof != ReadProof.WITNESSES) {
+            return null;
+        }
+        synchronized (this) {
+            if (!own.containsKey(id) || panels.containsKey(id)) {
+                return panels.get(id);
+            }
+        }
+        Witness self = members.get().stream()
+                .filter(member -> member.id() == process)
+                .findAny()
+                .orElseThrow();
+        Panel panel = new Panel(get(id), self, members, calls);
+        synchronized (this) {
+            return panels.computeIfAbsent(id, first -> panel);
+        }
+    }
+
+    /** As a witness, whatever this process's own {@link ReadProof}. Waits for nothing. Empty if another process is meant. */
+    public Optional<Witness.Answer> answer(Witness.Question question) {
+        if (question.asked() != process) {
+            return Optional.empty();
+        }
+        Tenure tenure = get(question.tenure());
+        if (question.isRelease()) {
+            tenure.lookAgainFirst();
+        }
+        return Optional.of(
+                new Witness.Answer(!question.isRelease() && tenure.vouchesFor(question.term()), platform.machine()));
+    }
+
+    private boolean release(Tenure.Witnessed ended) {
+        Function<Witness, Witness.Question> question =
+                witness -> new Witness.Question(witness.id(), ended.tenure(), 0, true);
+        return ended.witnesses().stream().map(question).map(this::answer).anyMatch(Optional::isPresent)
+                || !calls.ask(ended.witnesses(), question, answer -> true).isEmpty();
+    }
+
     /** Deletes an object that never exists, to see whether the store would. */
     public void tryDelete() {
         root.delete(List.of(FOLDER + "none"));
     }
 
     private Tenure open(long id, boolean isNew) {
-        return new Tenure(id, isNew, root, platform, resources.io());
+        return new Tenure(id, isNew, root, platform, resources.io(), this::release);
     }
 }

@@ -2,6 +2,7 @@ package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.cluster.Peers;
+import dev.ledgerline.core.cluster.members.Report;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.ManualClock;
@@ -11,13 +12,19 @@ import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.tenure.ReadProof;
+import dev.ledgerline.core.tenure.Witness;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
@@ -29,6 +36,9 @@ final class Bench implements AutoCloseable {
     final Scheduler scheduler = new Scheduler(new Trace());
     final FaultyStore store = new FaultyStore();
     final Random random;
+
+    /** That of the coordinators that start from now on. */
+    ReadProof proof = ReadProof.STORE;
 
     private final Map<String, Node> nodes = new HashMap<>();
     private final boolean isRemote;
@@ -42,6 +52,16 @@ final class Bench implements AutoCloseable {
 
     Node start(String address) {
         return nodes.computeIfAbsent(address, Node::new);
+    }
+
+    /** Makes the coordinators members that know each other. */
+    void meet() {
+        List<Node> all = new TreeMap<>(nodes).values().stream().toList();
+        for (int round = 0; round < 2; round++) {
+            all.get(0).sleep(Duration.ofSeconds(11));
+            all.forEach(node -> node.ledger.members().tend());
+            all.forEach(node -> node.ledger.members().greet());
+        }
     }
 
     void run(Runnable story) {
@@ -73,7 +93,7 @@ final class Bench implements AutoCloseable {
             }
             store.onEveryStep(step -> scheduler.await(latency.apply(step), step));
             this.resources = Resources.of(this, new SimulatedCores(this), 512 << 20, disk);
-            this.ledger = new Ledger(Stores.layered(store, resources), resources, this);
+            this.ledger = new Ledger(Stores.layered(store, resources), resources, this, proof);
         }
 
         @Override
@@ -130,6 +150,18 @@ final class Bench implements AutoCloseable {
         @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
             return nodes.get(peer).ledger.slotsAfter(table, question);
+        }
+
+        @Override
+        public CompletableFuture<Optional<Report>> greet(String peer, long asked, long asker) {
+            return CompletableFuture.completedFuture(
+                    nodes.get(peer).ledger.members().answer(asked, asker));
+        }
+
+        @Override
+        public CompletableFuture<Optional<Witness.Answer>> askWitness(String peer, Witness.Question question) {
+            return CompletableFuture.completedFuture(
+                    canCall(peer) ? nodes.get(peer).ledger.answerAsWitness(question) : Optional.empty());
         }
 
         @Override

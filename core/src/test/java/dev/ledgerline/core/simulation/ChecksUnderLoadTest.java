@@ -3,14 +3,20 @@ package dev.ledgerline.core.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.io.IoScheduler;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.StoreStep;
+import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.tenure.ReadProof;
+import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,11 +54,41 @@ class ChecksUnderLoadTest {
     @ParameterizedTest(name = "{0} coordinators")
     @ValueSource(ints = {3, 8})
     void theMainJobMakesAtMost600ReadsASecond(int coordinators) {
-        DistantLoad.Result result = DistantLoad.run(coordinators);
+        DistantLoad.Result result = DistantLoad.run(coordinators, ReadProof.STORE);
         System.out.println(coordinators + " coordinators: " + result);
 
         assertThat(result.getsPerSecond()).as("%s", result).isLessThanOrEqualTo(600);
         assertThat(result.readP99()).as("%s", result).isLessThanOrEqualTo(56);
+    }
+
+    @Test
+    void withWitnessesNearlyNoReadWaitsForTheStore() {
+        DistantLoad.Result result = DistantLoad.run(3, ReadProof.WITNESSES);
+        System.out.println("With witnesses: " + result);
+
+        assertThat(result.readP99()).as("%s", result).isLessThanOrEqualTo(5);
+    }
+
+    /** The sequencer learns of the record at once, and would be the quicker to write the next fence. */
+    @Test
+    void aCommandThatWaitsForWitnessesGetsABusyTableAtItsFirstTry() {
+        try (Bench bench = new Bench(1, true, ChecksUnderLoadTest::latency)) {
+            bench.proof = ReadProof.WITNESSES;
+            bench.run(() -> {
+                Bench.Node node = bench.start("sequencer");
+                Table table = node.ledger.create(TableFixture.NAME, TableFixture.FILES_OPTIONAL);
+                commit(node, "first");
+                table.describe(At.newest());
+                node.start(() -> IntStream.range(0, 30).forEach(i -> commit(node, "file-" + i)));
+                node.sleep(Duration.ofMillis(500));
+                Bench.Node command = bench.start("");
+                List<StoreStep> steps = command.store.recordSteps();
+
+                assertThat(commit(command, "by a command")).isGreaterThan(Duration.ofSeconds(1));
+
+                assertThat(steps).filteredOn(Kind.CREATE.of(Tenures.FOLDER)).hasSize(1);
+            });
+        }
     }
 
     private static Duration latency(StoreStep step) {

@@ -7,6 +7,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.tenure.ReadProof;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,9 +33,10 @@ final class DistantLoad {
 
     private DistantLoad() {}
 
-    static Result run(int coordinators) {
+    static Result run(int coordinators, ReadProof proof) {
         DistantLoad load = new DistantLoad();
         try (Bench bench = new Bench(1, true, load::latency)) {
+            bench.proof = proof;
             bench.run(() -> load.story(bench, coordinators));
         }
         return new Result(
@@ -52,6 +54,9 @@ final class DistantLoad {
         for (int i = 0; i < coordinators; i++) {
             nodes.add(bench.start(String.valueOf(i)));
             read(nodes.get(i));
+        }
+        if (bench.proof == ReadProof.WITNESSES) {
+            bench.meet();
         }
         offer(first, WARM_UP_SECONDS);
         readMillis.clear();

@@ -224,7 +224,23 @@ final class DurableLog {
 
     /** Whether reads may still take the word of the last slot's term. */
     boolean isMarked() {
-        return givesWord && isUnended();
+        return givesWord && (isUnended() || mayBeVouchedFor());
+    }
+
+    /** Witnesses go on until one is released, which only the next fence shows. */
+    private boolean mayBeVouchedFor() {
+        return tenure != null
+                && endings().anyMatch(ending -> !ending.witnesses().isEmpty())
+                && !world.store.isDurable(
+                        termsFolder + SlotName.ofFence(ordinal + 1).objectName());
+    }
+
+    private Stream<Ending> endings() {
+        Store objects = world.store.objects();
+        return Stream.of(Tenures.FOLDER, Tenures.MIRRORS)
+                .flatMap(series ->
+                        objects.list(series + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE).stream())
+                .map(record -> Envelope.TENURE.read(objects, record, Ending.class));
     }
 
     /** That of the last term, or null in format 4. */
@@ -236,12 +252,7 @@ final class DurableLog {
     private boolean isUnended() {
         Store objects = world.store.objects();
         if (tenure != null) {
-            return Stream.of(Tenures.FOLDER, Tenures.MIRRORS)
-                    .flatMap(series ->
-                            objects
-                                    .list(series + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE)
-                                    .stream())
-                    .map(record -> Envelope.TENURE.read(objects, record, Ending.class))
+            return endings()
                     .noneMatch(ending -> ending.endsAll() || ending.revoked().contains(term));
         }
         String id = HexFormat.of().toHexDigits(term);

@@ -13,6 +13,8 @@ import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.tenure.ReadProof;
+import dev.ledgerline.core.tenure.Witness;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -60,8 +62,9 @@ final class Network {
         if (asks) {
             machine.store.moveFarAway();
         }
-        Ledger ledger =
-                new Ledger(Stores.layered(machine.store, machine.resources), machine.resources, peersOf(machine));
+        ReadProof proof = world.hasWitnesses && world.chance(80) ? ReadProof.WITNESSES : ReadProof.STORE;
+        Ledger ledger = new Ledger(
+                Stores.layered(machine.store, machine.resources), machine.resources, peersOf(machine), proof);
         shares.put(
                 ledger, Shares.attach(ledger.members(), ledger.store(), machine.resources.disk(), lendersOf(machine)));
         Coordinator replaced = coordinators.put(address, new Coordinator(machine, ledger));
@@ -185,6 +188,18 @@ final class Network {
                 return to.ledger.members().all().stream().anyMatch(member -> member.id() == asker)
                         ? CompletableFuture.completedFuture(answer.apply(to.ledger))
                         : send(machine, address, Members.PATIENCE, answer);
+            }
+
+            @Override
+            public CompletableFuture<Optional<Witness.Answer>> askWitness(String address, Witness.Question question) {
+                return send(machine, address, Witness.PATIENCE, ledger -> {
+                    Optional<Witness.Answer> answer = ledger.answerAsWitness(question);
+                    answer.ifPresent(given -> world.truth.count(
+                            question.isRelease()
+                                    ? "witness released"
+                                    : given.vouches() ? "witness vouched" : "witness declined"));
+                    return answer;
+                });
             }
 
             @Override

@@ -63,6 +63,10 @@ record Scenario(
                 faults);
     }
 
+    Scenario withThreeRemoteCoordinators() {
+        return new Scenario(3, 100, table, paths, stepFaultsPerMille, slotMillis, maxSkew, faults);
+    }
+
     static int oneOf(Random random, int... choices) {
         return choices[random.nextInt(choices.length)];
     }

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code -Dseeds=1-10000} runs other seeds. One seed alone also prints its trace. Most seeds above 100 have a key column. */
+/** {@code -Dseeds=1-10000} runs other seeds. One seed alone also prints its trace. Most seeds above 100 have a key column. Those from 126 to 999, and every third above, have witnesses. */
 class SimulationTest {
-    private static final String SEEDS = System.getProperty("seeds", "1-125");
+    private static final String SEEDS = System.getProperty("seeds", "1-137");
     private static final int SEEDS_AT_ONCE = Math.max(1, Runtime.getRuntime().availableProcessors() / 6);
 
     @Test
@@ -47,7 +47,7 @@ class SimulationTest {
                     .containsKey("fence written by the sequencer")
                     .containsKeys("restore raced", "delete held up", "EpochSkipped")
                     .containsKeys("slots fed", "end fed", "nothing fed", "feed silent")
-                    .containsKeys("proof given", "proof refused")
+                    .containsKeys("proof given", "proof refused", "witness vouched", "witness declined")
                     .containsKeys("range lent", "range lent amid disagreement")
                     .containsKeys(
                             "marker lost",

@@ -25,6 +25,10 @@ final class World implements AutoCloseable {
 
     final Random random;
     final Scenario scenario;
+
+    /** Whether most coordinators have {@code --proof witnesses}. */
+    final boolean hasWitnesses;
+
     final Trace trace = new Trace();
     final Scheduler scheduler = new Scheduler(trace);
     final FaultyStore store = new FaultyStore();
@@ -41,7 +45,9 @@ final class World implements AutoCloseable {
     World(long seed) {
         // Random's first draws are alike for neighbouring seeds.
         this.random = new Random(new java.util.SplittableRandom(seed).nextLong());
-        this.scenario = Scenario.draw(random, seed > 100 && seed % 4 != 0, seed % 2 == 0);
+        this.hasWitnesses = seed > 125 && (seed < 1000 || seed % 3 == 0);
+        Scenario drawn = Scenario.draw(random, seed > 100 && seed % 4 != 0, seed % 2 == 0);
+        this.scenario = hasWitnesses ? drawn.withThreeRemoteCoordinators() : drawn;
         this.network = new Network(this);
         this.truth = new Truth(this);
         this.generations = new Generations(this);

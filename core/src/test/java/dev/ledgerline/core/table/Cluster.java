@@ -30,8 +30,10 @@ import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.tenure.ReadProof;
 import dev.ledgerline.core.tenure.Tenures;
 import dev.ledgerline.core.tenure.Term;
+import dev.ledgerline.core.tenure.Witness;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -139,7 +141,7 @@ final class Cluster implements AutoCloseable {
     }
 
     private Node start(String address, boolean isFarAway, TestResources resources) {
-        Node node = new Node(address, isFarAway, resources);
+        Node node = new Node(address, isFarAway, resources, ReadProof.STORE);
         nodes.add(node);
         return node;
     }
@@ -147,6 +149,15 @@ final class Cluster implements AutoCloseable {
     /** A coordinator whose store is remote, so that it overlaps its slots and asks the sequencer. */
     Node startRemote(String address) {
         Node node = start(address);
+        node.store.moveFarAway();
+        return node;
+    }
+
+    /** The same with {@code --proof witnesses}. */
+    Node startWitnessed(String address) {
+        Node node = new Node(
+                address, false, TestResources.create(96 << 20, 1 << 30, clock, Cores.inline()), ReadProof.WITNESSES);
+        nodes.add(node);
         node.store.moveFarAway();
         return node;
     }
@@ -262,6 +273,7 @@ final class Cluster implements AutoCloseable {
         final Map<String, Node> aliases = new HashMap<>();
 
         boolean hearsPings = true;
+        Predicate<String> reachesWitness = peer -> true;
         boolean isOfferedProofs = true;
         boolean isMendedJustInTime;
         int shortPings;
@@ -282,14 +294,17 @@ final class Cluster implements AutoCloseable {
 
         private final String address;
 
-        private Node(String address, boolean isFarAway, TestResources resources) {
+        private Node(String address, boolean isFarAway, TestResources resources, ReadProof proof) {
             this.resources = resources;
             if (isFarAway) {
                 store.moveFarAway();
             }
             this.address = address;
             this.ledger = new Ledger(
-                    isFarAway ? new BlockCache(store, resources.resources()) : store, resources.resources(), this);
+                    isFarAway ? new BlockCache(store, resources.resources()) : store,
+                    resources.resources(),
+                    this,
+                    proof);
         }
 
         Table table() {
@@ -428,6 +443,18 @@ final class Cluster implements AutoCloseable {
         @Override
         public boolean dropCaches(String peer, String table, long asked, long asker, long beforeSlot) {
             return hearsPings && at(peer).dropCaches(table, asked, asker, beforeSlot);
+        }
+
+        @Override
+        public CompletableFuture<Optional<Witness.Answer>> askWitness(String peer, Witness.Question question) {
+            try {
+                return CompletableFuture.completedFuture(
+                        canCall(peer) && reachesWitness.test(peer)
+                                ? at(peer).answerAsWitness(question)
+                                : Optional.empty());
+            } catch (SimulatedCrash dead) {
+                return CompletableFuture.failedFuture(dead);
+            }
         }
 
         private Ledger at(String peer) {

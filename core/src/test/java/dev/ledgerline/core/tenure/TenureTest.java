@@ -1,10 +1,13 @@
 package dev.ledgerline.core.tenure;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.Store;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.util.List;
@@ -48,6 +51,38 @@ class TenureTest {
 
         assertThat(owner.get(term.tenure()).hasEnded(term.id())).isTrue();
         assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(2 * 3);
+    }
+
+    /** A successor would otherwise be released by a witness that nobody asks. */
+    @Test
+    void witnessesWhoseRecordLandsLateDoNotDisplaceThoseThatWereNamedAgain() {
+        Tenure own = owner.get(owner.newTerm().tenure());
+        List<Witness> asked = List.of(new Witness(1, "asked"));
+        own.name(asked);
+        store.onEveryStep(step -> {
+            if (step.kind() == Kind.CREATE) {
+                throw new FaultyStore.LateWrite();
+            }
+        });
+        assertThatThrownBy(() -> own.name(List.of(new Witness(2, "late")))).isInstanceOf(StoreException.class);
+        store.heal();
+
+        own.name(asked);
+        store.landLateWrites();
+
+        assertThat(Envelope.TENURE
+                        .read(store, store.list(Tenures.FOLDER, "", 1).get(0), Ending.class)
+                        .witnesses())
+                .isEqualTo(asked);
+    }
+
+    @Test
+    void aLookThatWasUnderWayAtAReleaseVouchesForNothing() {
+        Term term = owner.newTerm();
+        Tenure own = owner.get(term.tenure());
+        store.at(0, Kind.ANSWER.of(Tenures.MIRRORS), own::lookAgainFirst);
+
+        assertThat(own.vouchesFor(term.id())).isFalse();
     }
 
     @Test

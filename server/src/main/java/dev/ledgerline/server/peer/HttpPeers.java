@@ -18,6 +18,7 @@ import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.sequence.Feed;
+import dev.ledgerline.core.tenure.Witness;
 import dev.ledgerline.server.http.HttpListener;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.peer.FailureDetector.Answer;
@@ -221,7 +222,8 @@ public final class HttpPeers implements Peers, AutoCloseable {
     /** A call that is merely late is left to finish, which keeps its connection. */
     @Override
     public byte[] slotsAfter(String address, String table, Feed.Question question, Duration patience) {
-        String query = "?term=" + question.term() + "&after=" + question.after() + "&proof=" + question.proof();
+        String query = "?term=" + question.term() + "&after=" + question.after() + "&proof=" + question.proof()
+                + (question.takesWitnesses() ? "&witnesses=true" : "");
         String route = question.isForProof() ? PeerRoutes.PROOF : PeerRoutes.SLOTS;
         Request request =
                 newRequest(address, table, route + query).tag(route).timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
@@ -283,6 +285,24 @@ public final class HttpPeers implements Peers, AutoCloseable {
                 .thenApply(reply -> reply.getStatus() == 200
                         ? Optional.of(
                                 Envelope.MESSAGE.open("the reply of " + address, reply.getContent(), Report.class))
+                        : Optional.empty());
+    }
+
+    /** A call that is merely late is left to finish, which keeps its connection. */
+    @Override
+    public CompletableFuture<Optional<Witness.Answer>> askWitness(String address, Witness.Question question) {
+        if (suspicion(address) >= 1) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        Request request = authorized(address + MemberRoutes.WITNESS + "?asked=" + question.asked() + "&tenure="
+                        + question.tenure() + "&term=" + question.term() + "&release=" + question.isRelease())
+                .tag(MemberRoutes.WITNESS)
+                .timeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+        return new CompletableResponseListener(timed(address, heeded(address, request)))
+                .send()
+                .thenApply(reply -> reply.getStatus() == 200
+                        ? Optional.of(Envelope.MESSAGE.open(
+                                "the reply of " + address, reply.getContent(), Witness.Answer.class))
                         : Optional.empty());
     }
 

@@ -3,6 +3,7 @@ package dev.ledgerline.server.peer;
 import dev.ledgerline.core.cluster.members.Shares;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.table.Ledger;
+import dev.ledgerline.core.tenure.Witness;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;
@@ -15,6 +16,7 @@ import java.util.List;
 /** What coordinators ask each other that concerns no one table. */
 public final class MemberRoutes {
     static final String GREETING = Site.INTERNAL + "greeting";
+    static final String WITNESS = Site.INTERNAL + "witness";
     static final String RANGES = Site.INTERNAL + "ranges";
 
     private static final int MAX_REQUEST_BYTES = 256 << 10;
@@ -32,6 +34,7 @@ public final class MemberRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.of("peerGreeting", "GET " + GREETING + "?asked&asker", Role.ADMIN, this::greeting),
+                Route.of("peerWitness", "GET " + WITNESS + "?asked&tenure&term&release", Role.ADMIN, this::witness),
                 Route.of("peerRanges", "POST " + RANGES + "?asked&asker&urgent", Role.ADMIN, this::ranges));
     }
 
@@ -43,6 +46,19 @@ public final class MemberRoutes {
                 .ifPresentOrElse(
                         report -> exchange.send(200, MediaTypes.BYTES, Envelope.MESSAGE.seal(report)),
                         exchange::sendNoContent));
+    }
+
+    /** On the network's thread, since reads wait for it and it waits for nothing. */
+    private void witness(Exchange exchange) {
+        Witness.Question question = new Witness.Question(
+                id(exchange, "asked"),
+                id(exchange, "tenure"),
+                id(exchange, "term"),
+                exchange.query().flag("release"));
+        ledger.answerAsWitness(question)
+                .ifPresentOrElse(
+                        answer -> exchange.send(200, MediaTypes.BYTES, Envelope.MESSAGE.seal(answer)),
+                        exchange::sendNoContent);
     }
 
     private void ranges(Exchange exchange) {

@@ -75,7 +75,7 @@ public final class PeerRoutes {
                         exchange -> answer(exchange, false)),
                 Route.of(
                         "peerProof",
-                        "GET " + TABLES + "{table}" + PROOF + "?term&after&proof",
+                        "GET " + TABLES + "{table}" + PROOF + "?term&after&proof&witnesses",
                         Role.ADMIN,
                         exchange -> answer(exchange, true)),
                 Route.of(
@@ -104,7 +104,8 @@ public final class PeerRoutes {
                 query.number("term", Long.MIN_VALUE, Long.MAX_VALUE),
                 query.number("after"),
                 query.number("proof", Long.MIN_VALUE, Long.MAX_VALUE),
-                isForProof);
+                isForProof,
+                isForProof && query.flag("witnesses"));
         exchange.setHeader(OFFERS_HEADER, PROOFS);
         if (isForProof) {
             if (!placesForProofs.tryAcquire()) {

@@ -13,10 +13,14 @@ import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.tenure.Tenures;
+import dev.ledgerline.core.tenure.Witness;
 import dev.ledgerline.server.Served;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +59,29 @@ class ProofRouteTest {
                         .revoke(term);
             }
             assertThat(peers.slotsAfter(served.url(), "t", forProof, PATIENCE)).isEmpty();
+        }
+    }
+
+    @Test
+    void aWitnessVouchesOnceItHasLookedAndNoMoreOnceItIsReleased(@TempDir Path folder) throws IOException {
+        try (Served served = new Served(folder);
+                Resources other = Resources.temporary(64 << 20, 1 << 20)) {
+            Store root = Stores.open(folder.resolve("store").toString());
+            String roster = Catalog.FOLDER + "_coordinators/";
+            Served.await("it is listed", () -> !root.list(roster, "", 1).isEmpty());
+            long id = HexFormat.fromHexDigitsToLong(
+                    root.list(roster, "", 1).get(0), roster.length(), roster.length() + 16);
+            Function<Witness.Question, Optional<Boolean>> vouches =
+                    question -> peers.askWitness(served.url(), question).join().map(Witness.Answer::vouches);
+            Witness.Question forTerm = new Witness.Question(id, -5, -6, false);
+
+            Served.await("it vouches", () -> vouches.apply(forTerm).orElse(false));
+            assertThat(vouches.apply(new Witness.Question(id + 1, -5, -6, false)))
+                    .isEmpty();
+            new Tenures(root, other).get(-5).revoke(-6);
+            assertThat(vouches.apply(new Witness.Question(id, -5, 0, true))).isPresent();
+
+            assertThat(vouches.apply(forTerm)).contains(false);
         }
     }
 }

@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A small question with a yes or no answer, which many requests ask. Its reads overlap, and each serves all who asked
@@ -79,7 +81,7 @@ public final class SharedRead<S> {
         private final Platform platform;
         private final Haste haste;
         private final List<SharedRead<?>.Asker> asked = new ArrayList<>();
-        private final Semaphore settled = new Semaphore(0);
+        private volatile Semaphore settled = new Semaphore(0);
         private final AtomicInteger unanswered = new AtomicInteger();
         private volatile boolean hasFailed;
 
@@ -109,19 +111,44 @@ public final class SharedRead<S> {
 
         /** Whether each question got a yes. False if the store does not tell. */
         public boolean await() {
-            long deadline = platform.nanoTime() + PATIENCE.toNanos();
-            while (isOpen()
-                    && platform.nanoTime() - deadline <= 0
+            readWhile(this::isOpen, asked, PATIENCE);
+            cancel();
+            return holds();
+        }
+
+        /** Whether this wait or another does. That begins if this one fails, or lasts longer than its {@code headStart}. */
+        public boolean awaitOr(Duration headStart, Supplier<Wait> fallback) {
+            readWhile(this::isOpen, asked, headStart);
+            if (holds()) {
+                return true;
+            }
+            Wait other = fallback.get();
+            settled = other.settled;
+            readWhile(
+                    () -> other.isOpen() && !holds(),
+                    Stream.concat(asked.stream(), other.asked.stream()).toList(),
+                    PATIENCE);
+            cancel();
+            other.cancel();
+            return holds() || other.holds();
+        }
+
+        private void readWhile(BooleanSupplier isUndecided, List<SharedRead<?>.Asker> askers, Duration patience) {
+            long deadline = platform.nanoTime() + patience.toNanos();
+            while (isUndecided.getAsBoolean()
+                    && platform.nanoTime() - deadline < 0
                     && !Thread.currentThread().isInterrupted()) {
-                long leftNanos = PATIENCE.toNanos();
-                for (SharedRead<?>.Asker asker : asked) {
+                long leftNanos = deadline - platform.nanoTime();
+                for (SharedRead<?>.Asker asker : askers) {
                     leftNanos = Math.min(leftNanos, asker.readIfDue());
                 }
-                if (isOpen()) {
+                if (isUndecided.getAsBoolean()) {
                     platform.acquire(settled, Duration.ofNanos(leftNanos));
                 }
             }
-            cancel();
+        }
+
+        private boolean holds() {
             return unanswered.get() == 0 && !hasFailed && condition.getAsBoolean();
         }
 

@@ -17,6 +17,11 @@ public interface Platform {
         return 0;
     }
 
+    /** The same for all processes of one running machine, and as a rule for no other. */
+    default String machine() {
+        return "";
+    }
+
     /** Random enough to name objects uniquely across all processes. */
     long randomLong();
 

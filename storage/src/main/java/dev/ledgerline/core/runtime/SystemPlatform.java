@@ -21,6 +21,7 @@ final class SystemPlatform implements Platform {
     static final String HAS_PRIORITIES = "ledgerline.priorities";
 
     private static final Path UPTIME = Path.of("/proc/uptime");
+    private static final String MACHINE = bootId();
 
     // Generators seeded from the clock can repeat across a fleet that starts all at once.
     private final SecureRandom random = new SecureRandom();
@@ -63,6 +64,19 @@ final class SystemPlatform implements Platform {
             return (long) (Double.parseDouble(seconds) * 1000) - nanoTime() / 1_000_000;
         } catch (IOException notLinux) {
             return 0;
+        }
+    }
+
+    @Override
+    public String machine() {
+        return MACHINE;
+    }
+
+    private static String bootId() {
+        try {
+            return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        } catch (IOException notLinux) {
+            return "";
         }
     }
 

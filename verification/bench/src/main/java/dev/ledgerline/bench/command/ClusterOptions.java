@@ -5,6 +5,7 @@ import dev.ledgerline.bench.relay.Profile;
 import dev.ledgerline.bench.rig.ClusterSettings;
 import dev.ledgerline.bench.rig.CpuSet;
 import dev.ledgerline.command.ByteSize;
+import dev.ledgerline.core.tenure.ReadProof;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,9 @@ public final class ClusterOptions {
                     "Cores to share among them, such as 0-3; the load gets the rest (default: the first four for each).")
     private @Nullable String cores;
 
+    @Option(names = "--proof", paramLabel = "store|witnesses", description = "Each one's --proof (default: store).")
+    private ReadProof proof = ReadProof.STORE;
+
     @Option(names = "--cold", description = "Drop the table's files from the page cache first.")
     private boolean cold;
 
@@ -80,6 +84,7 @@ public final class ClusterOptions {
                 pinned,
                 cold,
                 launcher == null ? null : launcher.toAbsolutePath(),
+                proof,
                 List.of());
     }
 

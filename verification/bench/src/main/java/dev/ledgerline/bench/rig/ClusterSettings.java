@@ -1,5 +1,6 @@
 package dev.ledgerline.bench.rig;
 
+import dev.ledgerline.core.tenure.ReadProof;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +19,13 @@ public record ClusterSettings(
         CpuSet cores,
         boolean cold,
         @Nullable Path launcher,
+        ReadProof proof,
         List<Fault> faults) {
     public ClusterSettings(int coordinators, long memoryBytes, long spillCapBytes, CpuSet cores, boolean cold) {
-        this(coordinators, memoryBytes, spillCapBytes, cores, cold, null, List.of());
+        this(coordinators, memoryBytes, spillCapBytes, cores, cold, null, ReadProof.STORE, List.of());
     }
 
     public ClusterSettings withFaults(List<Fault> faults) {
-        return new ClusterSettings(coordinators, memoryBytes, spillCapBytes, cores, cold, launcher, faults);
+        return new ClusterSettings(coordinators, memoryBytes, spillCapBytes, cores, cold, launcher, proof, faults);
     }
 }

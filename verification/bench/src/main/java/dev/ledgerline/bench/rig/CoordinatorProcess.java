@@ -38,6 +38,8 @@ final class CoordinatorProcess {
                         "--advertise=" + network.advertisedUrl(),
                         "--memory=" + settings.memoryBytes(),
                         "--spill-cap=" + settings.spillCapBytes())));
+        // The coordinators of an earlier release would refuse the option.
+        command.environment().put("LEDGERLINE_PROOF", settings.proof().name());
         if (network.storeUrl() != null) {
             Minio.connect(command, network.storeUrl());
         }

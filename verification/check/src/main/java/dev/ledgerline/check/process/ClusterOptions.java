@@ -39,6 +39,13 @@ public final class ClusterOptions {
                     "Pause the recovered table's sequencer across its drops and recoveries, on top of other faults.")
     boolean pausesSequencers;
 
+    @Option(
+            names = "--witnesses",
+            paramLabel = "N",
+            description =
+                    "Run the first N coordinators with --proof witnesses, which matters only with --minio (${DEFAULT-VALUE}).")
+    int witnesses;
+
     public boolean upgrades() {
         return olderLauncher.isPresent();
     }

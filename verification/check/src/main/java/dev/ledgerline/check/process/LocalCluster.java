@@ -76,6 +76,8 @@ public final class LocalCluster implements AutoCloseable {
                         options.limits.spillCapMib + "MiB",
                         "--token-file",
                         directory.resolve("tokens").toString()));
+        // The coordinators of an earlier release would refuse the option.
+        command.environment().put("LEDGERLINE_PROOF", coordinators.size() < options.witnesses ? "witnesses" : "store");
         coordinators.add(new Coordinator(command, port, home));
     }
 
