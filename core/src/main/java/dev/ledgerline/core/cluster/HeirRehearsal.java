@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.write.commit.Committer;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -26,7 +27,7 @@ public final class HeirRehearsal {
     private final Supplier<Committer> committer;
     private final BooleanSupplier isWorthwhile;
     private final AtomicBoolean isBusy = new AtomicBoolean();
-    private volatile int drafts;
+    private final AtomicInteger drafts = new AtomicInteger();
 
     /** @param isWorthwhile whether this process is the heir of a large table, and has its runs at hand. Must not block */
     public HeirRehearsal(Platform platform, Supplier<Committer> committer, BooleanSupplier isWorthwhile) {
@@ -41,14 +42,15 @@ public final class HeirRehearsal {
      * @param receive does with a commit's message what a sequencer does before it prepares it
      */
     void offer(Supplier<Request.Commit> receive) {
-        if (drafts < DRAFTS && (drafts == 0 || isWorthwhile.getAsBoolean()) && isBusy.compareAndSet(false, true)) {
+        int done = drafts.get();
+        if (done < DRAFTS && (done == 0 || isWorthwhile.getAsBoolean()) && isBusy.compareAndSet(false, true)) {
             platform.start(() -> {
                 try {
                     rehearse(receive);
                 } catch (LedgerlineException e) {
                     LOG.debug("A rehearsal has ended early: {}", e.detail());
                 } finally {
-                    drafts += DRAFTS_PER_COMMIT;
+                    drafts.addAndGet(DRAFTS_PER_COMMIT);
                     isBusy.set(false);
                 }
             });
@@ -56,7 +58,7 @@ public final class HeirRehearsal {
     }
 
     private void rehearse(Supplier<Request.Commit> receive) {
-        if (drafts == 0) {
+        if (drafts.get() == 0) {
             var unused = receive.get();
             return;
         }
