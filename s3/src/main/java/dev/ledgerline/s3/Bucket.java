@@ -302,7 +302,7 @@ final class Bucket {
                     .run(read(key, range, (reply, stream) -> reader.read(Body.range(reply, stream, offset, length))))
                     .orElseThrow(() -> CorruptException.missing(key));
         } catch (StoreException failure) {
-            if (failure.getCause() instanceof S3Exception refusal && refusal.statusCode() == 416) {
+            if (isPastTheEnd(failure)) {
                 throw CorruptException.shorterThan(key, offset + 1);
             }
             throw failure;
@@ -321,6 +321,28 @@ final class Bucket {
             }
             return size;
         });
+    }
+
+    /**
+     * The same in one request where the object is absent, which a HEAD cannot tell from a missing bucket. Not for data files:
+     * those may be archived, or under a key that this process may not use.
+     */
+    long sizeByFirstByte(String key) {
+        try {
+            return reading("read", key, 1)
+                    .run(read(key, "bytes=0-0", (reply, stream) -> Body.range(reply, stream, 0, 1)
+                            .objectBytes()))
+                    .orElse(-1L);
+        } catch (StoreException failure) {
+            if (isPastTheEnd(failure)) {
+                return 0;
+            }
+            throw failure;
+        }
+    }
+
+    private static boolean isPastTheEnd(StoreException failure) {
+        return failure.getCause() instanceof S3Exception refusal && refusal.statusCode() == 416;
     }
 
     private static @Nullable Long sizeIn(SdkHttpResponse reply) {

@@ -124,7 +124,9 @@ final class S3Store implements Store {
 
     @Override
     public long size(String name) {
-        return bucket.size(Names.checked(name));
+        return IoClass.current() == IoClass.LOG
+                ? bucket.sizeByFirstByte(Names.checked(name))
+                : bucket.size(Names.checked(name));
     }
 
     /** S3 shows an object only once it is durable. */

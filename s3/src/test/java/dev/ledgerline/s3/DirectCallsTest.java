@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
@@ -75,6 +76,22 @@ class DirectCallsTest {
             store.put("object" + number, ByteBuffer.wrap(new byte[] {number}));
             assertThat(store.read("object" + number)).containsExactly(number);
         }
+    }
+
+    @Test
+    void theLogLearnsOfAnAbsentObjectInOneRequest() {
+        store.put("empty", ByteBuffer.allocate(0));
+        store.put("slot", ByteBuffer.allocate(300));
+        int before = relay.requests().size();
+
+        IoClass.LOG.run(() -> {
+            assertThat(store.size("absent")).isEqualTo(-1);
+            assertThat(store.size("slot")).isEqualTo(300);
+            assertThat(relay.requests()).hasSize(before + 2);
+            assertThat(store.size("empty")).isZero();
+            relay.script(FaultyRelay.error(404, "NoSuchBucket"), FaultyRelay.error(404, "NoSuchBucket"));
+            assertThatThrownBy(() -> store.size("absent")).isInstanceOf(StoreException.class);
+        });
     }
 
     @Test
