@@ -26,6 +26,9 @@ final class Connection {
     /** Coordinators close connections that are idle for longer. */
     private static final long LONGEST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(25);
 
+    /** A probe or a burst leaves spare ones behind, and thousands of clients would hold them all at a coordinator. */
+    private static final long LONGEST_SPARE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final Socket socket = new Socket();
     private final DefaultBHttpClientConnection http = new WholeHeadConnection();
     private long idleSinceNanos;
@@ -92,12 +95,12 @@ final class Connection {
         return response;
     }
 
-    void becomeIdle() {
-        idleSinceNanos = System.nanoTime();
+    void becomeIdle(long nowNanos) {
+        idleSinceNanos = nowNanos;
     }
 
-    boolean isTooOld() {
-        return System.nanoTime() - idleSinceNanos > LONGEST_IDLE_NANOS;
+    boolean isTooOld(boolean isSpare, long nowNanos) {
+        return nowNanos - idleSinceNanos > (isSpare ? LONGEST_SPARE_NANOS : LONGEST_IDLE_NANOS);
     }
 
     /** Closes the socket itself, since closing the layers above it would first flush them. */

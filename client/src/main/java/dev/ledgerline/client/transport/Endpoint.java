@@ -114,7 +114,7 @@ final class Endpoint {
     }
 
     void keep(Connection connection) {
-        connection.becomeIdle();
+        connection.becomeIdle(clock.getAsLong());
         idle.addFirst(connection);
         if (closed) {
             closeIdle();
@@ -122,11 +122,15 @@ final class Endpoint {
     }
 
     void closeOldIdle() {
-        for (Connection oldest = idle.peekLast(); oldest != null && oldest.isTooOld(); oldest = idle.peekLast()) {
+        for (Connection oldest = idle.peekLast(); oldest != null && isTooOld(oldest); oldest = idle.peekLast()) {
             if (idle.removeLastOccurrence(oldest)) {
                 oldest.close();
             }
         }
+    }
+
+    private boolean isTooOld(Connection connection) {
+        return connection.isTooOld(!connection.equals(idle.peekFirst()), clock.getAsLong());
     }
 
     void closeIdle() {

@@ -182,6 +182,20 @@ class EndpointsTest {
     }
 
     @Test
+    void ofSeveralIdleConnectionsOnlyTheNewestIsKeptForLong() {
+        Connection spare = frozen.connection();
+        Connection newest = frozen.connection();
+        frozen.keep(spare);
+        frozen.keep(newest);
+
+        nanos.addAndGet(Duration.ofSeconds(4).toNanos());
+        frozen.closeOldIdle();
+
+        assertThat(frozen.connection()).isSameAs(newest);
+        assertThat(frozen.connection()).isNotSameAs(spare);
+    }
+
+    @Test
     void whenATakeoverHasMadeAllLookSlowTheFrozenOneIsStillNeverChosen() {
         frozen.avoid(Standing.DOWN, Duration.ofMinutes(1));
         endpoints.all().forEach(endpoint -> endpoint.avoid(Standing.SLOW, Duration.ofMinutes(1)));
