@@ -80,7 +80,12 @@ public record Admission(
                         .limitingKinds()
                         .sheddingBeyond(READS_WAITING_PER_PLACE_IN_OVERLOAD * readers, WAIT_IN_OVERLOAD),
                 new Lane("tasks", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
-                new Lane("results", scaled(heapBytes, 20, 4, 64), waiters, LONG_WAIT).takingGuest(),
+                new Lane(
+                                "results",
+                                scaled(heapBytes, heapBytes >= ROOMY_HEAP_BYTES ? 12 : 20, 4, 64),
+                                waiters,
+                                LONG_WAIT)
+                        .takingGuest(),
                 new Lane("commits", writers, waiters, SHORT_WAIT).sheddingBeyond(waiters, WAIT_IN_OVERLOAD),
                 new Lane("peers", scaled(heapBytes, 8, 30, 256), waiters, SHORT_WAIT),
                 new Lane("followers", scaled(heapBytes, 20, 4, 64), waiters, SHORT_WAIT).takingGuest(),

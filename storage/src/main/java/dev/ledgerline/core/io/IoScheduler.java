@@ -281,8 +281,11 @@ public final class IoScheduler {
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
             // The quicker of two is a fifth quicker at the median, which no later copy can be. A lone slot holds up
             // only its own commit, and goes without: journal/the-bill.md has the price of each choice.
-            this.wantsTwin =
-                    kind == Kind.SLOT && slotRates.countIn(table) && bytes <= SMALL_BYTES && latencies.varyWidely();
+            this.wantsTwin = kind == Kind.SLOT
+                    && ioClass != IoClass.BULK
+                    && slotRates.countIn(table)
+                    && bytes <= SMALL_BYTES
+                    && latencies.varyWidely();
         }
 
         /** On the caller's thread, since nobody waits for just this copy. */

@@ -32,7 +32,8 @@ public final class ScheduledStore extends ForwardingStore {
     @Override
     public boolean create(String name, ByteBuffer... content) {
         long length = Stream.of(content).mapToLong(ByteBuffer::remaining).sum();
-        if (IoClass.current() != IoClass.LOG || length > IoScheduler.LARGEST_HEDGED_BYTES) {
+        IoClass ioClass = IoClass.current();
+        if ((ioClass != IoClass.LOG && ioClass != IoClass.BULK) || length > IoScheduler.LARGEST_HEDGED_BYTES) {
             return once(name, length, () -> inner.create(name, content));
         }
         // A copy that is left behind may still be sending when the caller reuses its buffers.

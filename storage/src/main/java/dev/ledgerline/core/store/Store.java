@@ -29,8 +29,8 @@ public interface Store {
      * <p>After a {@link StoreException} the outcome is unknown, and the write may still land later. Send the same bytes
      * again until the name is taken, then read who won.
      *
-     * <p>A call of the {@linkplain dev.ledgerline.core.runtime.IoClass#LOG log's class} may be sent twice. It may then
-     * return true because the object holds these same bytes, whoever wrote them, and a copy may still land later.
+     * <p>A call of the {@linkplain dev.ledgerline.core.runtime.IoClass#LOG log's class}, or of bulk work, may be sent twice.
+     * It may then return true because the object holds these same bytes, whoever wrote them, and a copy may still land later.
      *
      * @return false if the name was taken; the winner may not be durable yet (see {@link #makeDurable})
      */

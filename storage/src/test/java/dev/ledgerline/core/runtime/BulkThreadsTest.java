@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.io.IoScheduler;
+import dev.ledgerline.core.store.ForwardingStore;
+import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.ScheduledStore;
+import dev.ledgerline.core.store.Store;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -131,6 +137,27 @@ class BulkThreadsTest {
 
         assertThat(io.isCrowded()).isFalse();
         end.release(16);
+    }
+
+    @Test
+    void aCreateOfItsThatStallsIsSentAgain() {
+        Semaphore end = new Semaphore(0);
+        AtomicBoolean hasStalled = new AtomicBoolean();
+        Store stalling = new ForwardingStore(new MemoryStore()) {
+            @Override
+            public boolean create(String name, ByteBuffer... content) {
+                if (!hasStalled.getAndSet(true)) {
+                    end.acquireUninterruptibly();
+                }
+                return super.create(name, content);
+            }
+        };
+        Store store = new ScheduledStore(stalling, new IoScheduler(platform));
+
+        assertThat(IoClass.BULK.call(() -> store.create("result", ByteBuffer.allocate(1))))
+                .isTrue();
+
+        end.release();
     }
 
     private static int priority() {

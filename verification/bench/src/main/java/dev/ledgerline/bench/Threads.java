@@ -7,7 +7,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -24,6 +27,18 @@ public final class Threads implements AutoCloseable {
     /** A pool that starts a thread whenever all are busy, so that no job waits for another. */
     public Threads(String name) {
         this.pool = Executors.newCachedThreadPool(factory(name));
+    }
+
+    private Threads(ExecutorService pool) {
+        this.pool = pool;
+    }
+
+    /** The same with {@code ready} threads from the start. Starting one can take a second while hundreds of others start. */
+    public static Threads withReady(String name, int ready) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                ready, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), factory(name));
+        pool.prestartAllCoreThreads();
+        return new Threads(pool);
     }
 
     /** Runs {@code job} for each index below {@code jobs}, on at most {@code threads} threads. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one shard of a load from start to end. */
 public final class LoadGenerator {
+    private static final int READY_ANALYSTS = 128;
     private static final long SPILL_CAP_BYTES = 1L << 30;
 
     private LoadGenerator() {}
@@ -33,7 +34,9 @@ public final class LoadGenerator {
         requireMergesFit(session);
         Clock.Reading reading = clock == null ? Clock.Reading.ofThisMachine() : clock.read();
         try (Resources resources = Resources.temporary(Runtime.getRuntime().maxMemory() / 2, SPILL_CAP_BYTES);
-                Threads threads = new Threads("load")) {
+                Threads threads = new Threads("load");
+                Threads analysts =
+                        Threads.withReady("analyst", fleet.amongAnalysts().isPresent() ? READY_ANALYSTS : 0)) {
             boolean writesRuns = settings.merges() > 0
                     && !settings.upload()
                     && (fleet.leads() || fleet.amongWorkers().isPresent());
@@ -49,7 +52,7 @@ public final class LoadGenerator {
                                     .map(new Writers(session, threads)::jobs)
                                     .orElse(List.of()),
                             fleet.amongAnalysts()
-                                    .map(shard -> new Analysts(session, shard, threads).jobs())
+                                    .map(shard -> new Analysts(session, shard, analysts).jobs())
                                     .orElse(List.of()),
                             new Merges(session, fleet, worker).jobs(),
                             probe == null ? List.<Runnable>of() : List.<Runnable>of(probe))

@@ -1,7 +1,6 @@
 package dev.ledgerline.bench.load;
 
 import dev.ledgerline.api.MergeInfo;
-import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.history.RequestClass;
 import dev.ledgerline.bench.model.ActionText;
 import dev.ledgerline.bench.model.FileNames;
@@ -107,7 +106,7 @@ final class MergeWorker {
         Written result = onACore(() -> target.resources().cores().inBulk(() -> writeRuns(files, target, slot)));
         List<String> objects =
                 result.change.runs().flatMap(run -> run.objectNames().stream()).toList();
-        Threads.forEach("upload", objects.size(), objects.size(), i -> target.store()
+        target.resources().cores().forEachBlocking(objects.size(), i -> target.store()
                 .put(objects.get(i), ByteBuffer.wrap(Objects.requireNonNull(result.spill.read(objects.get(i))))));
         result.spill.delete(objects);
         return Actions.handle(result.change.toBytes());
