@@ -46,6 +46,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <slf4j.version>2.0.20</slf4j.version>
     <aircompressor.version>2.0.2</aircompressor.version>
+    <avro.version>1.12.2</avro.version>
     <parquet.version>1.16.0</parquet.version>
   </properties>
 

@@ -31,6 +31,11 @@
       <artifactId>ledgerline-parquet</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.avro</groupId>
+      <artifactId>avro</artifactId>
+      <version>${avro.version}</version>
+    </dependency>
     <!-- Parquet's writer names Hadoop's classes. No Hadoop file system is used. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>
@@ -74,6 +79,12 @@
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <version>4.1.4</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-spark-runtime-4.1_2.13</artifactId>
+      <version>1.12.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -11,6 +11,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
+import lakes
 import overwrites
 import pyarrow.parquet as pq
 from frames import BOX, to_arrow, to_spark
@@ -44,7 +45,7 @@ class Steps:
         self.keys: set[int] = set()
         self.backup: tuple[str, State, set[int]] | None = None
         self.deck: list[Callable[[], None]] = []
-        self.table = self._create()
+        self.table = self._import(seed) if seed % 4 >= 2 else self._create()
         self.writer = OwnWriter(site, self.table)
         self.written: tuple[Path, Row] | None = None
         self.touched: list[Column] = []
@@ -365,6 +366,23 @@ class Steps:
         self.site.run("create", name, f"--definition={definition}", "--partition-by=part", "--checkpoint-interval=7")
         return Table(name, {0: State((ID, PART, *top, *nested), ())})
 
+    def _import(self, seed: int) -> Table:
+        """Iceberg has no bytes or shorts. An export would refuse the NaN that pyarrow leaves out of a file's bounds."""
+        is_iceberg, keeps_old_names = seed % 4 == 3, seed % 8 == 7
+        kinds = [kind for kind in TYPES if not (is_iceberg and kind in ("byte", "short"))]
+        top = [self._column(name, [kind for kind in kinds if kind in WIDER or name >= "c"]) for name in NAMES[:5]]
+        columns, name = (ID, PART, *top, ANCHOR, self._column(BOX + NAMES[0], kinds)), next(self.names)
+        self.table = table = Table(name, {0: State(columns, ())})
+        drawn = [self._row(next(self.ids)) for _ in range(12)]
+        rows = [{serial: value if value == value else None for serial, value in row.items()} for row in drawn]
+        lake = self.site.folder / f"lake-{name}", columns, rows
+        source = lakes.of_iceberg(*lake, early=11 if keeps_old_names else 1) if is_iceberg else lakes.of_parquet(*lake)
+        self._run("import", f"--store={self.site.store}", source)
+        self._note_rows(rows)
+        if keeps_old_names:
+            table.changes["rename"] = -1
+        return table
+
     def _column(self, name: str, kinds: Iterable[str]) -> Column:
         return Column(next(self.serials), name, self.random.choice(list(kinds)))
 
@@ -430,7 +448,7 @@ class Steps:
         row |= {ID.serial: next(self.ids), PART.serial: PARTITION}
         epoch = {"ledgerline.app": "first", "ledgerline.epoch": "1"}
         PyIceberg(self.site.url).load(self.table.name).append(to_arrow(self.table.newest.columns, [row]), epoch)
-        self._note_rows([row])
+        self._note_rows([*self.table.newest.rows, row])
 
     def _source(self, rows: list[Row]) -> str:
         return to_spark(self.table.newest.columns, rows)

@@ -1,5 +1,6 @@
 package dev.ledgerline.api;
 
+import dev.ledgerline.api.schema.TableDefinition;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,11 +12,19 @@ import org.jspecify.annotations.Nullable;
  * to name the same file.
  */
 public final class SpareRoot {
+    /** The property by which an import notes that the root's writers may give a file's name to another. */
+    public static final String REUSES_NAMES = "rootReusesNames";
+
     private static final String FOLDER = "_ledgerline/imported";
     private static final String S3 = "s3://";
     private static final Pattern SPARE = Pattern.compile(".*/" + FOLDER + "(-s3)?/(.*)", Pattern.DOTALL);
 
     private SpareRoot() {}
+
+    /** If so, a file in the root stands for its entry only while it has that size and time. */
+    public static boolean reusesNames(TableDefinition table) {
+        return Boolean.parseBoolean(table.properties().get(REUSES_NAMES));
+    }
 
     /** Whether this is an absolute path, or a folder on S3. */
     public static boolean isLocation(String text) {

@@ -14,9 +14,24 @@ final class Programs {
 
     /** Runs one of the Python scripts on a table, or skips the test. */
     static String withDeltaRs(String script, Path table) throws IOException, InterruptedException {
-        String python = System.getenv().getOrDefault("DELTA_RS_PYTHON", "");
-        assumeTrue(Files.isRegularFile(Path.of(python)), "DELTA_RS_PYTHON names no Python with deltalake and polars");
-        return run(new ProcessBuilder(python, "src/test/python/" + script, table.toString()));
+        return with("DELTA_RS_PYTHON", "python/" + script, table);
+    }
+
+    /** @param variable names the Python */
+    static String with(String variable, String script, Path folder) throws IOException, InterruptedException {
+        String python = System.getenv().getOrDefault(variable, "");
+        assumeTrue(Files.isRegularFile(Path.of(python)), variable + " names no Python");
+        return run(new ProcessBuilder(python, "src/test/" + script, folder.toString()));
+    }
+
+    static String withPyIceberg(String script, Path folder) throws IOException, InterruptedException {
+        assumeTrue(
+                new ProcessBuilder("env", "python3", "-c", "import pyiceberg")
+                                .start()
+                                .waitFor()
+                        == 0,
+                "There is no Python with PyIceberg.");
+        return run(new ProcessBuilder("python3", "src/test/" + script, folder.toString()));
     }
 
     /** Returns what the program printed. It must succeed. */

@@ -19,7 +19,11 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.delta.exporter.DeltaExport;
+import dev.ledgerline.delta.folder.ParquetFolder;
+import dev.ledgerline.delta.importer.Advice;
 import dev.ledgerline.delta.importer.DeltaImport;
+import dev.ledgerline.delta.importer.FileImport;
+import dev.ledgerline.delta.importer.FileSource;
 import dev.ledgerline.delta.importer.StatisticsRepair;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +35,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -77,6 +82,25 @@ final class Workspace implements AutoCloseable {
 
     DeltaImport.Result importFrom(Store delta, boolean mayCopy, LongConsumer progress) {
         return DeltaImport.run(delta, null, mayCopy, store, TABLE, test.resources(), progress);
+    }
+
+    FileImport.Result importFrom(FileSource source) {
+        return importFrom(source, phase -> {});
+    }
+
+    FileImport.Result importFrom(FileSource source, Consumer<String> beforePhase) {
+        return FileImport.run(source, true, store, TABLE, test.resources(), (phase, files) -> {
+            beforePhase.accept(phase);
+            return count -> {};
+        });
+    }
+
+    ParquetFolder folder(Store root, String... skipped) {
+        return new ParquetFolder(root, List.of(skipped), test.resources().memory());
+    }
+
+    String advice() {
+        return Advice.of(store, TABLE, List.of(), test.resources());
     }
 
     CopyReport backUp(ContentCheck check) {

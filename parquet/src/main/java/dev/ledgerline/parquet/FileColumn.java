@@ -24,13 +24,18 @@ public record FileColumn(SchemaElement element, List<FileColumn> children) {
         return new FileColumn(element, children);
     }
 
-    String name() {
+    public String name() {
         return element.getName();
     }
 
     @Nullable
-    Integer id() {
+    public Integer id() {
         return element.isSetField_id() ? element.getField_id() : null;
+    }
+
+    /** The path of this node, if its parent has that one. */
+    public List<String> pathBelow(List<String> parent) {
+        return Stream.concat(parent.stream(), Stream.of(name())).toList();
     }
 
     /** Everything below this node, depth first. */
@@ -38,12 +43,12 @@ public record FileColumn(SchemaElement element, List<FileColumn> children) {
         return children.stream().flatMap(child -> Stream.concat(Stream.of(child), child.descendants()));
     }
 
-    boolean hasIds() {
+    public boolean hasIds() {
         return descendants().anyMatch(column -> column.id() != null);
     }
 
     /** A list's element. Older writers leave out the level between, which Parquet's rules tell by these signs. */
-    List<FileColumn> listMembers() {
+    public List<FileColumn> listMembers() {
         if (children.size() != 1) {
             return List.of();
         }
@@ -55,7 +60,7 @@ public record FileColumn(SchemaElement element, List<FileColumn> children) {
     }
 
     /** A map's key and value. */
-    List<FileColumn> mapMembers() {
+    public List<FileColumn> mapMembers() {
         return children.size() == 1 ? children.get(0).children : List.of();
     }
 }

@@ -4,6 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.DirectCalls.Call;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -36,9 +38,11 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.TaggingDirective;
 import software.amazon.awssdk.utils.DateUtils;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -55,6 +59,12 @@ final class Bucket {
 
     /** User metadata that tells one call's write from another's, even when their bytes are equal. */
     private static final String WRITE_TOKEN = "ledgerline-write";
+
+    /** User metadata with the ETag of a copy's original. */
+    private static final String COPY_OF = "ledgerline-copy-of";
+
+    /** The statuses of a server that lacks copies, or does not allow this one. */
+    private static final Set<Integer> NO_COPIES = Set.of(400, 403, 405, 501);
 
     /**
      * @param marked whether a delete marker was added or removed
@@ -203,6 +213,44 @@ final class Bucket {
                         .versionId(reply.firstMatchingHeader("x-amz-version-id").orElse(null))
                         .build()
                 : null;
+    }
+
+    /** As {@link Store#copyFrom}. The ETag of an object that was uploaded in parts is not its copy's, so the copy notes it. */
+    Store.Copy copy(String fromBucket, Dated original, String key, boolean mayExist) {
+        String tag = original.tag();
+        Map<String, String> notes = tag == null ? Map.of() : Map.of(COPY_OF, tag.replace("\"", ""));
+        if (mayExist
+                && tag != null
+                && head(key)
+                        .filter(copy -> noteIn(copy, COPY_OF).equals(notes.get(COPY_OF)))
+                        .isPresent()) {
+            return Store.Copy.MADE;
+        }
+        return creating(key, Math.max(0, original.size()))
+                .run(
+                        timeout -> {
+                            try {
+                                client.copyObject(copy -> copy.sourceBucket(fromBucket)
+                                        .sourceKey(original.name())
+                                        .copySourceIfMatch(tag)
+                                        .destinationBucket(name)
+                                        .destinationKey(key)
+                                        .metadataDirective(MetadataDirective.REPLACE)
+                                        .metadata(notes)
+                                        // The original's tags may be what a rule expires it by.
+                                        .taggingDirective(TaggingDirective.REPLACE)
+                                        .overrideConfiguration(timeout));
+                                return Store.Copy.MADE;
+                            } catch (S3Exception refusal) {
+                                if (refusal.statusCode() == 412 || hasCode(refusal, "NoSuchKey")) {
+                                    return Store.Copy.GONE;
+                                } else if (NO_COPIES.contains(refusal.statusCode())) {
+                                    return Store.Copy.UNABLE;
+                                }
+                                throw refusal;
+                            }
+                        },
+                        timeout -> likelySize(fromBucket, original.name(), timeout));
     }
 
     private static RequestBody bodyOf(long length, Supplier<InputStream> content) {
@@ -366,7 +414,8 @@ final class Bucket {
                         found.lastModified() == null
                                 ? OptionalLong.empty()
                                 : OptionalLong.of(found.lastModified().toEpochMilli()),
-                        found.eTag()));
+                        found.eTag(),
+                        Objects.requireNonNullElse(found.contentLength(), -1L)));
     }
 
     ListObjectsV2Response listPage(String prefix, int keys, Consumer<ListObjectsV2Request.Builder> details) {
@@ -491,8 +540,12 @@ final class Bucket {
 
     /** Only for a deadline. What a refusal means is left to the request itself. */
     private long likelySize(String key, AwsRequestOverrideConfiguration timeout) {
+        return likelySize(name, key, timeout);
+    }
+
+    private long likelySize(String bucket, String key, AwsRequestOverrideConfiguration timeout) {
         try {
-            Long size = client.headObject(head -> head.bucket(name).key(key).overrideConfiguration(timeout))
+            Long size = client.headObject(head -> head.bucket(bucket).key(key).overrideConfiguration(timeout))
                     .contentLength();
             return Objects.requireNonNullElse(size, 0L);
         } catch (S3Exception refusal) {
@@ -541,8 +594,12 @@ final class Bucket {
 
     /** Has attempts of its own: it may draw the very connection that the server closed after refusing the write. */
     private String tokenOf(String key) {
-        return head(key).orElseThrow(() -> StoreException.vanished(location(key))).metadata().entrySet().stream()
-                .filter(entry -> entry.getKey().equalsIgnoreCase(WRITE_TOKEN))
+        return noteIn(head(key).orElseThrow(() -> StoreException.vanished(location(key))), WRITE_TOKEN);
+    }
+
+    private static String noteIn(HeadObjectResponse object, String name) {
+        return object.metadata().entrySet().stream()
+                .filter(entry -> entry.getKey().equalsIgnoreCase(name))
                 .map(Map.Entry::getValue)
                 .findAny()
                 .orElse("");

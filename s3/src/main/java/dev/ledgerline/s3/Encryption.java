@@ -10,6 +10,7 @@ import software.amazon.awssdk.core.SdkRequest;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
@@ -57,6 +58,9 @@ record Encryption(String kind, @Nullable String keyId) implements ExecutionInter
     public SdkRequest modifyRequest(Context.ModifyRequest context, ExecutionAttributes attributes) {
         if (context.request() instanceof PutObjectRequest put) {
             return put.copy(request -> request.serverSideEncryption(kind).ssekmsKeyId(keyId));
+        }
+        if (context.request() instanceof CopyObjectRequest copy) {
+            return copy.copy(request -> request.serverSideEncryption(kind).ssekmsKeyId(keyId));
         }
         if (context.request() instanceof CreateMultipartUploadRequest upload) {
             return upload.copy(request -> request.serverSideEncryption(kind).ssekmsKeyId(keyId));

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,7 +173,8 @@ final class S3Store implements Store {
         return new Dated(
                 object.key(),
                 stored == null ? OptionalLong.empty() : OptionalLong.of(stored.getEpochSecond() * 1000),
-                object.eTag());
+                object.eTag(),
+                Objects.requireNonNullElse(object.size(), -1L));
     }
 
     @Override
@@ -273,6 +275,15 @@ final class S3Store implements Store {
     @Override
     public String location() {
         return bucket.location();
+    }
+
+    @Override
+    public Copy copyFrom(String source, Dated original, String name, boolean mayExist) {
+        if (!source.startsWith("s3://") || !isPossible(name)) {
+            return Copy.UNABLE;
+        }
+        String[] from = (source.substring("s3://".length()) + "/" + original.name()).split("/", 2);
+        return bucket.copy(from[0], original.renamed(from[1]), name, mayExist);
     }
 
     @Override

@@ -30,6 +30,16 @@ public final class Comments {
         return Fields.map(schema, field -> on(field, null));
     }
 
+    /** The table with another system's comment, as far as that fits. */
+    public static TableDefinition on(TableDefinition table, @Nullable String comment) {
+        if (comment == null || comment.isEmpty()) {
+            return table;
+        }
+        int length = Math.min(comment.length(), TableProperties.MAX_VALUE_LENGTH);
+        byte[] whole = comment.substring(0, length).getBytes(StandardCharsets.UTF_8);
+        return table.withProperties(Map.of(KEY, new String(whole, StandardCharsets.UTF_8)));
+    }
+
     /** The field with this comment, or with none if it is null or empty. */
     public static Field on(Field field, @Nullable String comment) {
         Map<String, Object> metadata = new LinkedHashMap<>(field.metadata());

@@ -2,6 +2,7 @@ package dev.ledgerline.core.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.catalog.Placement;
@@ -36,12 +37,14 @@ final class DataFolders {
     private final Store own;
     private final @Nullable Store root;
     private final @Nullable String rootLocation;
+    private final boolean reusesNames;
     private final Copier copier;
     private final Map<String, Store> importedFolders = new ConcurrentHashMap<>();
 
     DataFolders(Store own, TableDefinition definition, Copier copier) {
         this.own = own;
         this.copier = copier;
+        this.reusesNames = SpareRoot.reusesNames(definition);
         this.rootLocation = definition.root();
         this.root = definition.root() == null ? null : copier.open(definition.root());
     }
@@ -49,7 +52,7 @@ final class DataFolders {
     /** For an imported file, the spare once Delta has deleted the original. That may happen while it is read. */
     StoredFile fileOf(FileWalk.File file) {
         StoredFile original = fileIn(file.imported() && root != null ? root : own, file);
-        return !file.imported() || original.isThere() ? original : lastingFileOf(file);
+        return !file.imported() || (!reusesNames && original.isThere()) ? original : lastingFileOf(file);
     }
 
     /** For an imported file, the spare if there is one. */

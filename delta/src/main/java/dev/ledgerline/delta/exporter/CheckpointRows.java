@@ -57,6 +57,7 @@ final class CheckpointRows {
               }
               optional group metaData {
                 optional binary id (STRING);
+                optional binary description (STRING);
                 optional group format {
                   optional binary provider (STRING);
                   optional group options (MAP) {

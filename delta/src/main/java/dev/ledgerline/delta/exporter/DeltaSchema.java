@@ -3,6 +3,7 @@ package dev.ledgerline.delta.exporter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldNode;
@@ -115,13 +116,15 @@ final class DeltaSchema {
         }
         JsonNode schema = Json.mapper().valueToTree(new DataType.Struct(columns));
         addEmptyMetadata(schema);
-        return Map.of(
+        Map<String, Object> metadata = new LinkedHashMap<>(Map.of(
                 "id", UUID.randomUUID().toString(),
                 "format", Map.of("provider", "parquet", "options", Map.of()),
                 "schemaString", schema.toString(),
                 "partitionColumns", table.partitionBy(),
                 "configuration", settings,
-                "createdTime", createdMillis);
+                "createdTime", createdMillis));
+        metadata.computeIfAbsent("description", key -> Comments.of(table));
+        return metadata;
     }
 
     /**

@@ -81,12 +81,17 @@ final class DataFiles {
             return existing;
         }
         Roaring64NavigableMap deleted = vector.load(source);
-        ParquetInput file = new ParquetInput(source, name);
+        beforeCopy.accept(copyName);
+        return copyWithout(source, name, deleted, target, copyName, rowGroupBytes);
+    }
+
+    static long copyWithout(
+            Store from, String name, Roaring64NavigableMap deleted, Store to, String copyName, long rowGroupBytes) {
+        ParquetInput file = new ParquetInput(from, name);
         Map<String, String> metadata = new HashMap<>(file.metadata());
         metadata.remove("writer.model.name");
-        beforeCopy.accept(copyName);
         return ParquetOutput.write(
-                target, copyName, file.schema(), metadata, rowGroupBytes, copy -> copyRows(file, deleted, copy));
+                to, copyName, file.schema(), metadata, rowGroupBytes, copy -> copyRows(file, deleted, copy));
     }
 
     private static void copyRows(ParquetInput file, Roaring64NavigableMap deleted, Consumer<Group> copy) {

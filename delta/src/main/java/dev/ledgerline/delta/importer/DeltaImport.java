@@ -1,5 +1,12 @@
 package dev.ledgerline.delta.importer;
 
+import static dev.ledgerline.delta.importer.ImportedTable.OLD_COMMITS;
+import static dev.ledgerline.delta.importer.ImportedTable.OPERATION;
+import static dev.ledgerline.delta.importer.ImportedTable.conflict;
+import static dev.ledgerline.delta.importer.ImportedTable.isFollowing;
+import static dev.ledgerline.delta.importer.ImportedTable.lastCommit;
+import static dev.ledgerline.delta.importer.ImportedTable.shapeOf;
+
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
@@ -9,12 +16,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.cache.IntactNotes;
-import dev.ledgerline.core.catalog.Catalog;
-import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.run.MaskedRun;
@@ -32,11 +36,8 @@ import dev.ledgerline.delta.log.TableHeader;
 import dev.ledgerline.delta.log.Workers;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -53,10 +54,8 @@ import org.jspecify.annotations.Nullable;
  * {@link LogMark} by which that run knows that the log is still the same.
  */
 public final class DeltaImport {
-    static final String OPERATION = "import";
-    private static final int OLD_COMMITS = 100;
     private static final int ATTEMPTS = 4;
-    private static final String REMEDY = " Import into a new table, or drop this one first.";
+    private static final String TITLE = "Delta table";
 
     private final Store source;
     private final PartitionTimes times;
@@ -124,7 +123,7 @@ public final class DeltaImport {
             String name,
             Resources resources,
             LongConsumer progress) {
-        requireApart(source, store, name);
+        ImportedTable.requireApart(source, store, name);
         try (Ledger ledger = Ledger.embedded(store, resources)) {
             Supplier<DeltaImport> newest = () -> new DeltaImport(source, writerZone, resources, progress);
             Function<Table, Spares> spares = table -> new Spares(source, table, mayCopy, resources);
@@ -133,19 +132,7 @@ public final class DeltaImport {
             }
             DeltaImport first = newest.get();
             Table created = ledger.create(name, first.definition);
-            Store folder = created.folder();
-            try {
-                return update(created, source, first, newest, spares);
-            } catch (LedgerlineException failure) {
-                // An empty table left behind would pass for the imported one.
-                try {
-                    created.drop(null, 0L);
-                    Spares.discard(source, folder);
-                } catch (LedgerlineException kept) {
-                    failure.addSuppressed(kept);
-                }
-                throw failure;
-            }
+            return ImportedTable.fillOrDrop(created, source, () -> update(created, source, first, newest, spares));
         }
     }
 
@@ -157,41 +144,26 @@ public final class DeltaImport {
             Supplier<DeltaImport> newest,
             Function<Table, Spares> newSpares) {
         TableInfo info = table.describe(At.newest());
-        if (!source.location().equals(info.root())) {
-            throw conflict(
-                    "The table '" + table.name() + "' exists, and was not imported from " + source.location() + ".",
-                    info);
-        }
+        ImportedTable.requireFrom(source, table.name(), info);
         for (int attempt = 1; ; attempt++) {
             // Whatever Delta's log has become, the table still needs its files.
-            Spares spares = newSpares.apply(table);
-            spares.keepEarlier();
-            try {
+            try (Spares spares = newSpares.apply(table)) {
+                spares.keepEarlier();
                 Result result = (first != null && attempt == 1 ? first : newest.get()).update(table, spares);
                 if (first != null || result.outlastsVacuum() || result.removes() == 0) {
                     return result;
                 }
                 // The files that had no spares may have left the table.
-                spares = newSpares.apply(table);
-                spares.keepEarlier();
-                return result.outlastingVacuum(spares.isRecorded());
+                try (Spares again = newSpares.apply(table)) {
+                    again.keepEarlier();
+                    return result.outlastingVacuum(again.isRecorded());
+                }
             } catch (Overtaken overtaken) {
                 if (attempt == ATTEMPTS) {
                     throw LedgerlineException.conflict(
                             overtaken.detail(), lastCommit(table).version());
                 }
             }
-        }
-    }
-
-    /** Writes nothing, so it can come before the store is checked. */
-    public static void requireApart(Store source, Store store, String name) {
-        Placement placement = Catalog.findPlacement(store, name);
-        String folder =
-                store.under(placement == null ? name : placement.location()).location() + "/";
-        if (folder.startsWith(source.location() + "/") || (source.location() + "/").startsWith(folder)) {
-            throw LedgerlineException.badRequest("The table's folder " + folder + " overlaps the Delta table's, which"
-                    + " must stay unchanged. Choose another store or table name.");
         }
     }
 
@@ -204,7 +176,7 @@ public final class DeltaImport {
         if (!isFollowing(table)) {
             return followCompactions(table, before, imported);
         }
-        List<Field> newColumns = newColumns(table.name(), before.definition());
+        List<Field> newColumns = ImportedTable.newColumns(TITLE, definition, table.name(), before.definition());
         boolean goesOn =
                 imported >= 0 && LogMark.holds(source, lastCommit(table).author());
         if (goesOn && imported == log.newestVersion()) {
@@ -291,13 +263,13 @@ public final class DeltaImport {
         List<String> commits = imported < 0 ? null : log.commitsAfter(imported);
         Compactions compactions = new Compactions(LogFile.ofCommits(source, commits == null ? List.of() : commits));
         if (!compactions.onlyMoveRows()) {
-            throw conflict(name + "has commits of its own, which another import could undo.", before);
+            throw ImportedTable.hasOwnCommits(table.name(), before);
         }
         if (spares().isRecorded()) {
             return unchanged(before, imported);
         }
         if (compactions.changesMetadata() && !hasColumnsAsImported(table)) {
-            requireKept(table.name(), before.definition());
+            ImportedTable.requireKept(TITLE, definition, table.name(), before.definition());
         }
         requireStored(before.schema(), definition.schema(), before);
         definition = before.definition();
@@ -492,85 +464,11 @@ public final class DeltaImport {
         return imported;
     }
 
-    /** Delta finds columns by name, and delta-rs moves the partition columns when it adds one. */
     private TableDefinition inOrderOf(List<Field> known) {
-        Map<String, Integer> places = new HashMap<>();
-        known.forEach(column -> places.put(column.name(), places.size()));
-        List<Field> columns = definition.schema().stream()
-                .sorted(Comparator.comparingInt(column -> places.getOrDefault(column.name(), known.size())))
-                .toList();
-        return new TableDefinition(
-                columns,
-                definition.partitionBy(),
-                definition.checkpointInterval(),
-                definition.retention(),
-                definition.keyRetention(),
-                definition.root());
-    }
-
-    private void requireKept(String name, TableDefinition current) {
-        List<Field> columns = definition.schema();
-        int known = current.schema().size();
-        if (known > columns.size()
-                || !shapeOf(columns.subList(0, known)).equals(shapeOf(current.schema()))
-                || !definition.partitionBy().equals(current.partitionBy())) {
-            throw LedgerlineException.badRequest("The Delta table's columns have changed since '" + name
-                    + "' was imported, and not only by new ones." + REMEDY);
-        }
-        List<Field> now = Fields.all(columns.subList(0, known));
-        List<Field> then = Fields.all(current.schema());
-        for (int i = 0; i < now.size(); i++) {
-            if (now.get(i).nullable() && !then.get(i).nullable()) {
-                throw LedgerlineException.badRequest("The Delta table now allows nulls in '%s', and '%s' does not.%s"
-                        .formatted(now.get(i).name(), name, REMEDY));
-            }
-        }
-    }
-
-    private List<Field> newColumns(String name, TableDefinition current) {
-        requireKept(name, current);
-        List<Field> columns = definition.schema();
-        // Each is null in the table's earlier versions, and keeps the name that Delta's files have for it.
-        boolean isMapped = Fields.all(current.schema()).stream().anyMatch(Field::hasMapping);
-        return columns.subList(current.schema().size(), columns.size()).stream()
-                .map(column -> new Field(column.name(), column.type(), true, column.metadata()))
-                .map(column -> isMapped ? column.withPhysicalName(column.physicalName()) : column)
-                .toList();
-    }
-
-    /** The fields' names and types, and where files hold them. */
-    private static List<Field> shapeOf(List<Field> fields) {
-        return Fields.map(fields, field -> Field.of(field.name(), field.type()).withPhysicalName(field.physicalName()));
-    }
-
-    /** Whether an import made the newest version. Before 0.4.0 the kind went by the label, so there it needs more proof. */
-    static boolean isFollowing(Table table) {
-        List<CommitInfo> commits =
-                table.history(Long.MAX_VALUE, lastCommit(table).effect() == null ? OLD_COMMITS : 1);
-        for (CommitInfo commit : commits) {
-            if (commit.kind() != CommitKind.IMPORT) {
-                return commit.kind() == CommitKind.CREATE;
-            } else if (commit.effect() != null || commit.version() == 1 || LogMark.isMark(commit.author())) {
-                return true;
-            } else if (commit.dataChange()) {
-                return commit.version() > commits.get(commits.size() - 1).version()
-                        && !table.describe(At.version(commit.version() - 1))
-                                .epochs()
-                                .equals(table.describe(At.newest()).epochs());
-            }
-        }
-        return false;
-    }
-
-    static CommitInfo lastCommit(Table table) {
-        return table.history(Long.MAX_VALUE, 1).get(0);
+        return ImportedTable.inOrderOf(known, definition);
     }
 
     private String app() {
         return "delta:" + header.tableId();
-    }
-
-    private static LedgerlineException conflict(String cause, TableInfo info) {
-        return LedgerlineException.conflict(cause + REMEDY, info.version());
     }
 }

@@ -17,19 +17,26 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Links a table's imported files into its {@link SpareFolder}, where they outlast Delta's vacuum, and copies those that
+ * Links a table's imported files into its {@link SpareFolder}, where they outlast the source's vacuum, and copies those that
  * cannot be linked. Once every live file has its spare, the log records that the table keeps spares, and from then on
  * refuses an entry without one. Make one for each attempt at an import. Thread-safe.
  */
-final class Spares {
+final class Spares implements AutoCloseable {
     private static final int FILES_AT_ONCE = 1000;
+
+    /** Two batches last longer than a slow request. */
+    private static final int COPIES_AT_ONCE = 4000;
 
     private final Store source;
     private final Table table;
@@ -37,10 +44,11 @@ final class Spares {
     private final Cores cores;
     private final @Nullable HardLinks links;
     private final Mirror copies;
+    private final Overlapping batches;
     private final boolean wasFilledEarlier;
     private final boolean mayCopy;
     private final boolean hadSpares;
-    private final Set<String> unlinked = new LinkedHashSet<>();
+    private final Map<String, Store.Dated> unlinked = new LinkedHashMap<>();
 
     /** Some of the files that are neither in Delta's folder nor among the spares. */
     private final Set<String> absent = new LinkedHashSet<>();
@@ -64,6 +72,7 @@ final class Spares {
                 : new HardLinks(
                         Path.of(source.location()), Path.of(folder.store().location()));
         copies = new Mirror(source, folder.store(), resources);
+        batches = new Overlapping(cores);
         isRecorded = table.keepsSpares();
         wasFilledEarlier = !isRecorded && folder.wasFilledEarlier();
         this.mayCopy = mayCopy || isRecorded || wasFilledEarlier;
@@ -106,15 +115,21 @@ final class Spares {
 
     /** For a file that Delta's log adds. It replaces the spare of an earlier file of that path. */
     void keep(String path) {
+        keep(Store.Dated.named(path), true);
+    }
+
+    /** The same for one of which more is known. A copy within S3 is then sure to be of that very file. */
+    void keep(Store.Dated file, boolean mayLink) {
+        String path = file.name();
         if (!Names.isValid(path)) {
             return;
         }
-        if (links != null && links.link(path)) {
+        if (mayLink && links != null && links.link(path)) {
             hasKeptAny = true;
         } else if (!hadSpares && originals.of(path) == FolderLook.Presence.ABSENT) {
             noteAbsent(path);
         } else {
-            copyLater(path);
+            copyLater(file);
         }
     }
 
@@ -149,6 +164,12 @@ final class Spares {
         sparedVersion = -1;
     }
 
+    /** Makes the spares durable, and gives the location of a file that could get none since it has gone or changed. */
+    synchronized Optional<String> findAbsent() {
+        makeDurable();
+        return absent.stream().findFirst().map(path -> source.location() + "/" + path);
+    }
+
     /** Whether the log says that the table keeps spares. */
     synchronized boolean isRecorded() {
         return isRecorded;
@@ -164,26 +185,35 @@ final class Spares {
         } while (!names.isEmpty());
     }
 
+    /** Waits for the copies that a failed import has under way. */
+    @Override
+    public synchronized void close() {
+        batches.close();
+    }
+
     private void record() {
         table.keepSpares(sparedVersion);
         isRecorded = true;
     }
 
     private void makeDurable() {
-        copyTheRest();
+        startCopies();
+        batches.finish();
         if (links != null) {
             links.sync();
         }
     }
 
-    private synchronized void copyLater(String path) {
-        if (unlinked.add(path) && unlinked.size() == FILES_AT_ONCE) {
-            copyTheRest();
+    private synchronized void copyLater(Store.Dated file) {
+        unlinked.put(file.name(), file);
+        if (unlinked.size() == COPIES_AT_ONCE) {
+            startCopies();
         }
     }
 
-    private void copyTheRest() {
-        List<String> paths = List.copyOf(unlinked);
+    private void startCopies() {
+        Map<String, Store.Dated> files = Map.copyOf(unlinked);
+        List<String> paths = List.copyOf(unlinked.keySet());
         unlinked.clear();
         if (!mayCopy) {
             // A copy that an unfinished import has left must not stand for a later file of its path.
@@ -194,10 +224,19 @@ final class Spares {
         List<String> gone = new ArrayList<>();
         List<String> wanted = new ArrayList<>();
         paths.forEach(path -> (originals.of(path) == FolderLook.Presence.ABSENT ? gone : wanted).add(path));
-        gone.addAll(copy(wanted));
-        List<String> lacking = lackingAmong(gone);
-        lacking.forEach(this::noteAbsent);
-        hasKeptAny |= lacking.size() < paths.size();
+        int count = paths.size();
+        batches.start(() -> {
+            gone.addAll(copy(wanted.stream().map(files::get).toList()));
+            return () -> {
+                List<String> lacking = lackingAmong(gone);
+                lacking.forEach(this::noteAbsent);
+                // A spare that is there may be that of an earlier file, which a folder's writer has replaced.
+                gone.stream()
+                        .filter(path -> Objects.requireNonNull(files.get(path)).tag() != null)
+                        .forEach(this::noteAbsent);
+                hasKeptAny |= lacking.size() < count;
+            };
+        });
     }
 
     private void passOver(String path) {
@@ -218,18 +257,18 @@ final class Spares {
     }
 
     /** Returns those that Delta's folder lacks. */
-    private List<String> copy(List<String> paths) {
+    private List<String> copy(List<Store.Dated> files) {
         try {
-            return copies.copy(paths);
+            return copies.copy(files, hadSpares);
         } catch (LedgerlineException e) {
             throw new LedgerlineException(
                     e.code(),
-                    "The import could not copy Delta's files to "
+                    "The import could not copy the files to "
                             + folder.store().location()
                             + ", and committed nothing. " + e.detail()
                             + (isRecorded || wasFilledEarlier
                                     ? ""
-                                    : " With --no-copies, the table depends on Delta's folder instead."),
+                                    : " With --no-copies, the table depends on their folder instead."),
                     e);
         }
     }

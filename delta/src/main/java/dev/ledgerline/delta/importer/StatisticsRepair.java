@@ -40,10 +40,10 @@ public final class StatisticsRepair {
                 }
                 Change change = importedFiles(table, view, new Workers(resources).bytesEach());
                 // A table without commits of its own can still catch up afterwards.
-                CommitInfo last = DeltaImport.lastCommit(table);
-                boolean isFollowing = DeltaImport.isFollowing(table);
+                CommitInfo last = ImportedTable.lastCommit(table);
+                boolean isFollowing = ImportedTable.isFollowing(table);
                 CommitOptions options = CommitOptions.NONE
-                        .withOperation(isFollowing ? DeltaImport.OPERATION : "mend statistics")
+                        .withOperation(isFollowing ? ImportedTable.OPERATION : "mend statistics")
                         .withAuthor(isFollowing ? last.author() : null)
                         .withVersion(view.version() + 1)
                         .withSchemaVersion(view.version());

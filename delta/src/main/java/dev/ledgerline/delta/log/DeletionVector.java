@@ -42,8 +42,29 @@ public record DeletionVector(String storageType, String pathOrInline, long offse
 
     /** The positions of the deleted rows. */
     public Roaring64NavigableMap load(Store table) {
+        return load(
+                () -> storageType.equals("i")
+                        ? Z85.decode(pathOrInline)
+                        : readStored(
+                                table,
+                                storageType.equals("u")
+                                        ? nameFromUuid()
+                                        : LogPaths.nameUnder(table.location(), pathOrInline)),
+                " Purge it in Delta Lake with REORG TABLE.");
+    }
+
+    /** The same for one whose path is a literal name in the folder. */
+    public Roaring64NavigableMap loadNamed(Store folder, String remedy) {
+        return load(() -> readStored(folder, pathOrInline), remedy);
+    }
+
+    private interface Bytes {
+        byte[] read() throws IOException;
+    }
+
+    private Roaring64NavigableMap load(Bytes stored, String remedy) {
         try {
-            byte[] bytes = storageType.equals("i") ? Z85.decode(pathOrInline) : readStored(table);
+            byte[] bytes = stored.read();
             DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
             if (Integer.reverseBytes(in.readInt()) != MAGIC) {
                 throw new IOException("its format is unknown");
@@ -57,14 +78,12 @@ public record DeletionVector(String storageType, String pathOrInline, long offse
         } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
             throw new LedgerlineException(
                     ErrorCode.BAD_REQUEST,
-                    "The deletion vector '" + pathOrInline + "' cannot be read: " + e.getMessage()
-                            + ". Purge it in Delta Lake with REORG TABLE.",
+                    "The deletion vector '" + pathOrInline + "' cannot be read: " + e.getMessage() + "." + remedy,
                     e);
         }
     }
 
-    private byte[] readStored(Store table) throws IOException {
-        String name = storageType.equals("u") ? nameFromUuid() : LogPaths.nameUnder(table.location(), pathOrInline);
+    private byte[] readStored(Store table, @Nullable String name) throws IOException {
         if (name == null || sizeBytes < 0 || table.size(name) < offset + sizeBytes + 2 * Integer.BYTES) {
             throw new IOException("its file is missing, cut short or outside the table's folder");
         }

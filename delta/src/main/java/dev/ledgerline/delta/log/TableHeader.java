@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
@@ -87,7 +88,9 @@ public final class TableHeader {
         for (JsonNode name : metadata.path("partitionColumns")) {
             partitionBy.add(unpartitioned.column(name.asText()).map(Field::name).orElse(name.asText()));
         }
-        return TableDefinition.of(row.fields(), partitionBy)
+        return Comments.on(
+                        TableDefinition.of(row.fields(), partitionBy),
+                        metadata.path("description").textValue())
                 .withRetention(retention())
                 .withRoot(root);
     }

@@ -135,8 +135,7 @@ public final class ParquetInput {
         Throwable fault = Objects.requireNonNullElse(cause.getCause(), cause);
         return new LedgerlineException(
                 ErrorCode.BAD_REQUEST,
-                store.location() + "/" + name + " cannot be read: " + fault.getMessage()
-                        + ". Repair it in Delta Lake first.",
+                store.location() + "/" + name + " cannot be read: " + fault.getMessage() + ". Repair its table first.",
                 cause);
     }
 

@@ -150,7 +150,12 @@ public final class EntryBatch {
     /** Whether it is an imported file of which only the spare is left. */
     public boolean isSpared(int entry, ImportedFiles imported) {
         return (flags(entry) & RowBatch.EXTERNAL) != 0
-                && imported.isSpared(pathBytes(), pathOffsets()[entry], pathOffsets()[entry + 1]);
+                && imported.isSpared(
+                        pathBytes(),
+                        pathOffsets()[entry],
+                        pathOffsets()[entry + 1],
+                        size(entry),
+                        modificationTime(entry));
     }
 
     public boolean hasVectors() {

@@ -162,8 +162,11 @@ public final class ParquetCheck implements DataFileCheck {
     /** A query would convert the values that fit, but other engines do not. */
     private static Optional<String> mistypedColumn(TableDefinition table, ParquetGroup group) {
         List<Field> widened = table.nodes().stream()
-                .filter(column ->
-                        column.all().map(FieldNode::id).anyMatch(table.history().widenedIds()::contains))
+                // An import takes in files whose writers have widened a column.
+                .filter(column -> table.root() != null
+                        || column.all()
+                                .map(FieldNode::id)
+                                .anyMatch(table.history().widenedIds()::contains))
                 .map(FieldNode::field)
                 .toList();
         StoredSchema schema = group.schema();

@@ -2,7 +2,7 @@
 /** Keeps the status page current. */
 import { draw } from "./chart.js";
 import { byId, bytes, count, duration, every, explain, figure, get, node, note, numberCell, period } from "./page.js";
-import { describeShown, listTables, setOwnUrl, setRates } from "./tables.js";
+import { describeShown, listTables, listTablesIfDue, setOwnUrl, setRates } from "./tables.js";
 
 /**
  * @typedef {{count: number, p50Millis: number, p99Millis: number}} Latency
@@ -125,5 +125,5 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 
 every(1_000, () => show().then(() => showState(null), (failure) => showState(explain(failure))));
-every(5_000, listTables);
+every(5_000, listTablesIfDue);
 every(1_500, describeShown);

@@ -15,11 +15,13 @@ import { byId, bytes, count, explain, get, node, note, numberCell } from "./page
 const SHOWN = 25;
 /** A browser has six connections, and a request that waits for one uses up its time. */
 const ASKED_AT_ONCE = 3;
+const RELIST_MILLIS_PER_TABLE = 100;
 
 const search = /** @type {HTMLInputElement} */ (byId("search"));
 
 /** @type {string[] | null} */
 let names = null;
+let listedAt = 0;
 let listingTrouble = "";
 let ownUrl = "";
 /** @type {Map<string, Rates>} */
@@ -38,9 +40,17 @@ export function setRates(byTable) {
   draw();
 }
 
+/** A listing costs the store a request for every few dozen tables, so a long one is seldom repeated. */
+export async function listTablesIfDue() {
+  if (Date.now() - listedAt >= (names?.length ?? 0) * RELIST_MILLIS_PER_TABLE) {
+    await listTables();
+  }
+}
+
 export async function listTables() {
   try {
     names = (await get("/v1/tables")).tables;
+    listedAt = Date.now();
     listingTrouble = "";
   } catch (failure) {
     listingTrouble = explain(failure);

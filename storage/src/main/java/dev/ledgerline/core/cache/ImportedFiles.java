@@ -18,13 +18,16 @@ public final class ImportedFiles {
     private final @Nullable String root;
     private final @Nullable String location;
     private final boolean keepsSpares;
+    private final boolean reusesNames;
+    private @Nullable UnchangedFiles unchanged;
     private volatile @Nullable FolderLook spares;
     private @Nullable FolderLook originals;
     private @Nullable FolderLook unspared;
     private @Nullable Boolean prefersSpares;
 
-    private ImportedFiles(@Nullable String root, @Nullable String location, boolean keepsSpares) {
+    private ImportedFiles(@Nullable String root, @Nullable String location, boolean keepsSpares, boolean reusesNames) {
         this.keepsSpares = keepsSpares;
+        this.reusesNames = reusesNames;
         this.root = root;
         this.location = location;
         this.spares = location == null ? FolderLook.EMPTY : null;
@@ -34,19 +37,21 @@ public final class ImportedFiles {
     public static ImportedFiles of(TableDefinition table, String location, boolean keepsSpares) {
         String root = table.root();
         return root != null && SpareRoot.isLocation(root) && SpareRoot.isLocation(location)
-                ? new ImportedFiles(root, location, keepsSpares)
+                ? new ImportedFiles(root, location, keepsSpares, SpareRoot.reusesNames(table))
                 : asCommitted(table);
     }
 
     /** For entries by which nobody opens a file. */
     public static ImportedFiles asCommitted(TableDefinition table) {
-        return new ImportedFiles(table.root(), null, false);
+        return new ImportedFiles(table.root(), null, false, false);
     }
 
     /** Whether its spare is to be read. */
     public boolean isSpared(String path) {
         if (hasNoSpares()) {
             return false;
+        } else if (reusesNames) {
+            return hasSpare(path);
         }
         Presence original = originals().of(path);
         return original != Presence.THERE
@@ -54,9 +59,20 @@ public final class ImportedFiles {
                 && (original == Presence.ABSENT || (prefersSpares() && hasSpare(path)));
     }
 
-    /** The same for a path in UTF-8. */
-    public boolean isSpared(byte[] paths, int from, int to) {
-        return !hasNoSpares() && isSpared(new String(paths, from, to - from, StandardCharsets.UTF_8));
+    /** The same for an entry, whose path is in UTF-8. Its size and time can show that the original still serves. */
+    public boolean isSpared(byte[] paths, int from, int to, long size, long modificationTime) {
+        if (hasNoSpares()) {
+            return false;
+        }
+        String path = new String(paths, from, to - from, StandardCharsets.UTF_8);
+        return !(reusesNames && unchanged().has(path, size, modificationTime)) && isSpared(path);
+    }
+
+    private synchronized UnchangedFiles unchanged() {
+        if (unchanged == null) {
+            unchanged = UnchangedFiles.at(root());
+        }
+        return unchanged;
     }
 
     public boolean hasNoSpares() {

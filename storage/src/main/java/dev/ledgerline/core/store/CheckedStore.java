@@ -44,6 +44,12 @@ public final class CheckedStore extends ForwardingStore {
     }
 
     @Override
+    public Copy copyFrom(String source, Dated original, String name, boolean mayExist) {
+        check.require();
+        return inner.copyFrom(source, original, name, mayExist);
+    }
+
+    @Override
     public void putFile(String name, Path source) {
         check.require();
         inner.putFile(name, source);

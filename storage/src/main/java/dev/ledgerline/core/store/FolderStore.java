@@ -167,6 +167,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public Copy copyFrom(String source, Dated original, String name, boolean mayExist) {
+        return parent.copyFrom(source, original, prefix + name, mayExist);
+    }
+
+    @Override
     public void putFile(String name, Path source) {
         parent.putFile(prefix + name, source);
     }

@@ -126,6 +126,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public Copy copyFrom(String source, Dated original, String name, boolean mayExist) {
+        return inner.copyFrom(source, original, name, mayExist);
+    }
+
+    @Override
     public void putFile(String name, Path source) {
         inner.putFile(name, source);
     }

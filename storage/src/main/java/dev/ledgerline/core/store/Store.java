@@ -165,18 +165,24 @@ public interface Store {
      *
      * @param storedMillis what {@link #storedMillis} would say of it
      * @param tag its ETag, in a store that has them
+     * @param size -1 if the store has not told it
      */
     record Dated(
             String name,
             OptionalLong storedMillis,
-            @Nullable String tag) {
+            @Nullable String tag,
+            long size) {
+        public Dated(String name, OptionalLong storedMillis, @Nullable String tag) {
+            this(name, storedMillis, tag, -1);
+        }
+
         /** One of which nothing else is known. */
         public static Dated named(String name) {
             return new Dated(name, OptionalLong.empty(), null);
         }
 
         public Dated renamed(String other) {
-            return new Dated(other, storedMillis, tag);
+            return new Dated(other, storedMillis, tag, size);
         }
     }
 
@@ -239,6 +245,25 @@ public interface Store {
 
     /** An absolute path or {@code s3://bucket/prefix}, without a closing slash. */
     String location();
+
+    /** What became of {@link #copyFrom}. */
+    enum Copy {
+        MADE,
+        /** The original is absent, or no longer has its tag. */
+        GONE,
+        /** Nothing was done, and the bytes must pass through this process. */
+        UNABLE
+    }
+
+    /**
+     * Has the store's server copy an object: atomically, and durably on return. Unlike all else, it replaces what has the name.
+     *
+     * @param source the location of the original's folder
+     * @param mayExist whether to ask first if an earlier call has copied just this original
+     */
+    default Copy copyFrom(String source, Dated original, String name, boolean mayExist) {
+        return Copy.UNABLE;
+    }
 
     /** Copies a local file into an object whose name nobody else uses, durably. */
     default void putFile(String name, Path source) {

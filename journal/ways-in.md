@@ -1,0 +1,36 @@
+# Importing folders and Iceberg tables
+
+**The problem.** A trial by a would-be user could adopt only Delta tables. A folder went through delta-rs first, and an Iceberg table had to be rewritten. On S3 an import managed 100 to 300 files a second, or 58 hours for 60M.
+
+## Two passes, and one commit
+
+A folder's schema is known only after its last footer, and so are the names under which an Iceberg table's files hold each field. So the first pass reads every footer and spills what it found, and the second makes the table, the spares and the commit.
+Bounds are gathered by the file's own leaves, so no footer is read twice.
+
+| Option | Why not |
+| --- | --- |
+| Commit in batches, which resumes by itself | A killed import leaves half a table that passes for whole, and a late refusal must drop a table that others may have read |
+| Take Iceberg's bounds from its manifests | The footers must be read anyway, for the names |
+| Keep the first pass's findings in the store, to resume it too | They hold bounds, so vacuum, backup and erasure would have to know them, and the table's folder does not exist yet. A killed import repeats one GET for each file instead |
+| Sort all files again and take the difference, as for Delta | A catch-up would read every footer. It looks the listed paths up in the table instead |
+| Overlap the two passes | The spares lie in the table's folder, which its creation chooses |
+
+## Iceberg's names
+
+Iceberg finds a field by its id, and Ledgerline by one physical name. After a rename with writes on both sides, no one name serves.
+Each field gets the name that most bytes have for it, and the other files are copied with another footer, which decodes no page. Refusing was simpler, but any old table has had a rename.
+A table whose names all end up as shown, with no dropped field in its files, gets no mapping, so that its export stays open to Polars.
+
+Position deletes and vectors become copies, as Delta's do. Ledgerline's own vectors would copy nothing, but hold 64 KiB and close the table to some readers. Equality deletes need a join, and are refused.
+
+## A folder's writers use names again
+
+The first version took Delta's terms as they were, and only the manual asked writers not to reuse a name. An independent test wrote `a.parquet` again: queries gave the new rows under the old bounds, and a second import replaced the spare, which lost version 1.
+
+- Plans now name the original only while it has the entry's size and time.
+- A path that any version has had comes in as a copy under a name of its own.
+- A hard link shares an overwrite, so only a file with a UUID in its name is linked. Copying all would double a local lake that Spark wrote, for nothing.
+
+What is left: a reader that fetches whole files can meet one of the same size that was replaced after its plan, and a linked file can be written into.
+
+The same test found that comparing a stored partition column with its folder by the footer's bounds let other values pass. The check that reads the pages where the footer proves nothing existed already, and is used now.
