@@ -36,6 +36,8 @@ About 95 of its GETs a second are the fake store's, which reads back the loser o
 - Without the fence, a quiet sequencer would miss a takeover whose two records a copy by hand has undone. And a term that resigns or hands over leaves no record.
 - While ordinary slots are in flight, the term has done neither, and the checks beside those slots look for the fence. So a busy table's read keeps four questions, and a quiet one's has five.
 
+The code of the design with one series was not kept.
+
 ## Checks
 
 `tenures.pml` has both series and loses any one record. It fails if the mirror is not written, not read after a write, or not read for a read. It takes the two series in either order, not interleaved.

@@ -32,6 +32,16 @@ The plan had the sequencer resign, so that the command could stop waiting. That 
 | Store | 594 | 32/55 | 84/140 |
 | Witnesses | 429 | 0/0 | 86/137 |
 
+With real processes: `bench job --profile distant --files 300K --columns 12 --warm-up 25s --duration 22s --merges 0`, on three coordinators of two cores, in this order. Every answer was right.
+Other work loaded the machine, most in the second and third run, and the compilers were still busy. So the target of 5 and 30 ms is not shown: in the first run a plan spent 3 to 5 ms computing and 4 on its proof.
+
+| Proof | Small plans: p50 by class; worst p99 | Commits | Reads of the store a second |
+| --- | --- | --- | --- |
+| Witnesses | 7 to 9; 50 | 107/183 | 366 |
+| Store | 47 to 49; 211 | 117/237 | 488 |
+| Witnesses | 11 to 14; 133 | 119/455 | 377 |
+| Store | 41 to 43; 71 | 105/158 | 492 |
+
 ## Checks
 
 `witnesses.pml` finds no stale read while one witness's clock runs, nor with no clock if the successor reaches a witness. It shows the first limit, and catches each of ten removed steps.

@@ -4,9 +4,9 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.proof.Callers;
 import dev.ledgerline.core.proof.Fences;
 import dev.ledgerline.core.proof.StoreProof;
-import dev.ledgerline.core.proof.Witnesses;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -150,7 +150,7 @@ final class Failover {
      * works. So this process stands down if it reaches neither the one that complains, in two tries, nor any other.
      */
     void onComplaint(Entry.Fence own, String complainer) {
-        Stream<String> others = Witnesses.of(table.storage(), own).stream()
+        Stream<String> others = Callers.of(table.storage(), own).stream()
                 .filter(address -> !address.equals(complainer) && !address.equals(peers.self()));
         boolean isHeard = Stream.concat(Stream.of(complainer, complainer), others)
                 .anyMatch(address ->
@@ -215,7 +215,7 @@ final class Failover {
         long askedNanos = platform.nanoTime();
         if (!sequencer.address().isEmpty() && challenge.keeps(sequencer)) {
             if (!sequencer.equals(witnessed)) {
-                Witnesses.join(table.storage(), sequencer, peers.self());
+                Callers.join(table.storage(), sequencer, peers.self());
                 witnessed = sequencer;
             }
             // A ping tells only that something lives at the address. A write finds out at once what that is.

@@ -6,7 +6,7 @@ import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
-import dev.ledgerline.core.proof.Witnesses;
+import dev.ledgerline.core.proof.Callers;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.LockWaits;
@@ -302,7 +302,7 @@ final class LoneTakeover {
             return false;
         }
         try {
-            return Witnesses.of(table.storage(), successor).isEmpty()
+            return Callers.of(table.storage(), successor).isEmpty()
                     && outrun(successor, "it has not answered since it followed a sequencer that was lost");
         } finally {
             state.forgetLoss();
@@ -314,8 +314,8 @@ final class LoneTakeover {
         Entry.Fence before = state.lastHeard();
         return before != null
                 && state.hasBeenTriedFor(silent, TIME_TO_BE_WITNESSED)
-                && Witnesses.of(table.storage(), silent).isEmpty()
-                && Stream.concat(Witnesses.of(table.storage(), before).stream(), Stream.of(before.address()))
+                && Callers.of(table.storage(), silent).isEmpty()
+                && Stream.concat(Callers.of(table.storage(), before).stream(), Stream.of(before.address()))
                         .filter(address -> !address.equals(silent.address()))
                         .anyMatch(address -> peers.canCall(address) && peers.isAlive(address));
     }
@@ -334,7 +334,7 @@ final class LoneTakeover {
     /** A process that reaches nobody must assume that the fault is its own. */
     private boolean reachesWitnessOf(Entry.Fence silent, Predicate<String> answers) {
         // A coordinator that has just come back is no witness yet.
-        return Stream.concat(Witnesses.of(table.storage(), silent).stream(), Stream.ofNullable(state.formerAddress()))
+        return Stream.concat(Callers.of(table.storage(), silent).stream(), Stream.ofNullable(state.formerAddress()))
                 .distinct()
                 .filter(address -> peers.canCall(address) && !address.equals(silent.address()))
                 .anyMatch(answers);

@@ -2,7 +2,7 @@ package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.proof.Witnesses;
+import dev.ledgerline.core.proof.Callers;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
@@ -113,7 +113,7 @@ public final class StoreProbe {
         long startNanos = platform.nanoTime();
         Duration took = null;
         try {
-            IoClass.LOG.run(() -> Witnesses.probe(table.storage(), term == null ? 0 : term.term(), process));
+            IoClass.LOG.run(() -> Callers.probe(table.storage(), term == null ? 0 : term.term(), process));
             took = Duration.ofNanos(platform.nanoTime() - startNanos);
         } catch (LedgerlineException e) {
             LOG.debug("The store failed a probe beside {}: {}", table.name(), e.detail());

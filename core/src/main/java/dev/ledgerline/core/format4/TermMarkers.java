@@ -2,6 +2,8 @@ package dev.ledgerline.core.format4;
 
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.Store;
@@ -11,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -22,9 +25,35 @@ public record TermMarkers(Store logFolder) {
     private static final String ENDS = "ended/";
     private static final Pattern MARKER = Pattern.compile(MARKERS + "[0-9a-f]{16}");
     private static final int LISTED = 1000;
+    private static final int MARKER_ATTEMPTS = 3;
 
     public void create(long term) {
         put(markerOf(term), term);
+    }
+
+    /** The number of a new term. It draws another if the store leaves the marker of the first in doubt. */
+    public long createAny(LongSupplier random) {
+        for (int attempt = 1; ; attempt++) {
+            long term = random.getAsLong();
+            try {
+                create(term);
+                return term;
+            } catch (StoreException e) {
+                if (attempt == MARKER_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Whether the term has its marker and no end record. Two small requests, side by side. */
+    public boolean isUnended(long term, Platform platform) {
+        if (!logFolder.isRemote()) {
+            return hasMarker(term) && !hasEnded(term);
+        }
+        boolean[] holds = new boolean[2];
+        SideBySide.run(platform, List.of(() -> holds[0] = hasMarker(term), () -> holds[1] = !hasEnded(term)));
+        return holds[0] && holds[1];
     }
 
     public boolean hasMarker(long term) {

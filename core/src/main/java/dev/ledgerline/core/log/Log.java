@@ -5,12 +5,10 @@ import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.format4.TermMarkers;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.runtime.IoClass;
-import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -107,23 +105,6 @@ public final class Log {
     /** Runs a read elsewhere in the store, whose failure counts towards {@link #hasBeenSilentFor}. */
     public <T> T watch(Supplier<T> read) {
         return silence.watch(read);
-    }
-
-    /** One small request. */
-    public boolean hasMarker(long term) {
-        return silence.watch(() -> markers.hasMarker(term));
-    }
-
-    /** Whether the term has its marker and no end record. Two small requests, side by side. */
-    public boolean isUnended(long term) {
-        if (!store.isRemote()) {
-            return hasMarker(term) && !markers.hasEnded(term);
-        }
-        boolean[] holds = new boolean[2];
-        SideBySide.run(
-                storage.platform(),
-                List.of(() -> holds[0] = hasMarker(term), () -> holds[1] = !markers.hasEnded(term)));
-        return holds[0] && holds[1];
     }
 
     public TermMarkers markers() {

@@ -15,7 +15,6 @@ import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * own, which only this class and the {@link TermProof} know. Thread-safe.
  */
 public final class Liveness {
-    private static final int MARKER_ATTEMPTS = 3;
-
     /** Background work asks more often, so a coordinator's takeover need not. */
     private static final Duration FORMAT_HOLDS_FOR = Duration.ofSeconds(10);
 
@@ -71,7 +68,7 @@ public final class Liveness {
 
     /** One half of {@link #lasts} in format 4. */
     boolean hasMarker(Entry.Fence term) {
-        return lastsIf(term, () -> log.hasMarker(term.term()));
+        return lastsIf(term, () -> log.watch(() -> log.markers().hasMarker(term.term())));
     }
 
     /** The other half. */
@@ -98,7 +95,9 @@ public final class Liveness {
 
     /** Whether nobody had set out to end the term when this call began. */
     public boolean isUnended(Term term) {
-        return term.tenure() == null ? log.isUnended(term.id()) : looked(term).holds(term.id());
+        return term.tenure() == null
+                ? log.watch(() -> log.markers().isUnended(term.id(), tenures.platform()))
+                : looked(term).holds(term.id());
     }
 
     /** Whether durable records end it, and no witness proves it. A term whose marker is absent, or whose record is damaged, has neither this nor {@link #isUnended}. */
@@ -155,19 +154,9 @@ public final class Liveness {
         return term.tenure() != null && tenures.isOwn(term.tenure());
     }
 
-    /** The number of a new term of format 4. It draws another number if the store leaves the marker of the first in doubt. */
-    public long newMarker(LongSupplier random) {
-        for (int attempt = 1; ; attempt++) {
-            long term = random.getAsLong();
-            try {
-                log.markers().create(term);
-                return term;
-            } catch (StoreException e) {
-                if (attempt == MARKER_ATTEMPTS) {
-                    throw e;
-                }
-            }
-        }
+    /** The number of a new term of format 4. */
+    public long newMarker() {
+        return log.markers().createAny(tenures.platform()::randomLong);
     }
 
     /** Ends the term, so that no later read takes its sequencer's word, and no later write is confirmed. */

@@ -32,7 +32,7 @@ public final class StoreProof {
         Long presented = presentedTerm;
         if (presented == null || presented != term) {
             IoClass.LOG.run(
-                    () -> store.put(Witnesses.proofOf(term, process), ByteBuffer.wrap(Envelope.WITNESS.seal(""))));
+                    () -> store.put(Callers.proofOf(term, process), ByteBuffer.wrap(Envelope.WITNESS.seal(""))));
             presentedTerm = term;
         }
         return process;
@@ -44,7 +44,7 @@ public final class StoreProof {
         if (known != null && known == term) {
             return true;
         }
-        boolean found = IoClass.LOG.call(() -> store.size(Witnesses.proofOf(term, proof)) >= 0);
+        boolean found = IoClass.LOG.call(() -> store.size(Callers.proofOf(term, proof)) >= 0);
         if (found) {
             accepted.put(proof, term);
         }

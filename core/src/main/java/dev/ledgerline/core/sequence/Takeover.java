@@ -323,7 +323,7 @@ public final class Takeover {
             return null;
         }
         AtomicLong marked = new AtomicLong();
-        writeFirst(() -> marked.set(liveness.newMarker(platform::randomLong)));
+        writeFirst(() -> marked.set(liveness.newMarker()));
         end(seen, address, marked.get());
         return new Term(marked.get(), null);
     }

@@ -28,13 +28,18 @@ public final class Panel {
     private final WitnessCalls calls;
     private final Platform platform;
     private final AtomicBoolean isUnderReview = new AtomicBoolean();
+    private final AtomicBoolean hasWarned;
     private volatile long reviewedNanos;
 
     /** The others that the newest records name. Null from before a record is sent until it is stored. */
     private volatile @Nullable List<Witness> seated;
 
-    /** @param members the living coordinators, this one among them */
-    Panel(Tenure tenure, Witness self, Supplier<List<Witness>> members, WitnessCalls calls) {
+    /**
+     * @param members the living coordinators, this one among them
+     * @param hasWarned shared by all panels of this process
+     */
+    Panel(Tenure tenure, Witness self, Supplier<List<Witness>> members, WitnessCalls calls, AtomicBoolean hasWarned) {
+        this.hasWarned = hasWarned;
         this.tenure = tenure;
         this.self = self;
         this.members = members;
@@ -100,7 +105,7 @@ public final class Panel {
         seated = null;
         if (tenure.name(Stream.concat(Stream.of(self), chosen.stream()).toList())) {
             seated = chosen;
-            if (chosen.stream().map(answers::get).allMatch(this::isHere)) {
+            if (chosen.stream().map(answers::get).allMatch(this::isHere) && !hasWarned.getAndSet(true)) {
                 LOG.warn(
                         "All witnesses of this coordinator run on its own machine, so a pause of that machine can make a read"
                                 + " stale. Run another coordinator elsewhere, or use --proof store.");

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class Tenures {
     private final Supplier<List<Witness>> members;
     private final WitnessCalls calls;
     private final ReadProof proof;
+    private final AtomicBoolean hasWarned = new AtomicBoolean();
 
     // Guarded by this.
     private final Map<Long, Panel> panels = new HashMap<>();
@@ -138,6 +140,10 @@ public final class Tenures {
         }
     }
 
+    public Platform platform() {
+        return platform;
+    }
+
     public ReadProof readProof() {
         return proof;
     }
@@ -156,7 +162,7 @@ public final class Tenures {
                 .filter(member -> member.id() == process)
                 .findAny()
                 .orElseThrow();
-        Panel panel = new Panel(get(id), self, members, calls);
+        Panel panel = new Panel(get(id), self, members, calls, hasWarned);
         synchronized (this) {
             return panels.computeIfAbsent(id, first -> panel);
         }

@@ -22,7 +22,7 @@ public record Witness(@Tag("i") long id, @Tag("a") String address) {
      */
     public record Question(long asked, long tenure, long term, boolean isRelease) {}
 
-    /** @param machine the same for all processes of one machine */
+    /** A witness's word, and what {@code Platform.machine} gives there. */
     public record Answer(boolean vouches, String machine) {}
 
     /** Reaches {@link Tenures#answer} in another process. */

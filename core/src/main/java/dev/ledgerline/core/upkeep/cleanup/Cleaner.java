@@ -6,7 +6,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.log.state.Upkeep;
-import dev.ledgerline.core.proof.Witnesses;
+import dev.ledgerline.core.proof.Callers;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.CorruptException;
@@ -87,7 +87,7 @@ public final class Cleaner {
         }
         sampleHorizon(state);
         Entry.Fence term = Objects.requireNonNull(state.sequencer());
-        Witnesses.keepOnly(table.storage(), term);
+        Callers.keepOnly(table.storage(), term);
         table.head().liveness().tend(term);
         if (state.version() > witnessedVersion) {
             table.versions().witnesses().add(state);

@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Optional;
 
 /** The coordinators that have reached one sequencer, as noted in the store. Only timing depends on it. */
-public final class Witnesses {
+public final class Callers {
     private static final String FOLDER = "witnesses/";
     private static final int MOST_ASKED = 3;
 
-    private Witnesses() {}
+    private Callers() {}
 
     public static void join(Storage storage, Entry.Fence sequencer, String address) {
         Envelope.WITNESS.create(storage.store(), prefix(sequencer) + Integer.toHexString(address.hashCode()), address);
@@ -40,7 +40,7 @@ public final class Witnesses {
         return stem(term) + "." + HexFormat.of().toHexDigits(process);
     }
 
-    /** Writes and reads an object that means nothing, and goes when the term's witnesses do. */
+    /** Writes and reads an object that means nothing, and goes when the notes of the term's callers do. */
     public static void probe(Storage storage, long term, long process) {
         String name = proofOf(term, process) + ".probe";
         storage.store().put(name, ByteBuffer.wrap(Envelope.WITNESS.seal("")));
