@@ -105,7 +105,7 @@ It also let the whole queue in whenever an overload had ended for a moment, so t
 The window cannot tell a queue from a sequencer that is slow over each commit. After a freeze, a starved successor took 1.1 s for each, and the floor of 16 left each coordinator 45 commits a second.
 So the floor is 128 until clients give up. That came after the runs below, and is not timed. It should cost more late commits in an overload's first seconds, and does not help once the lane counts as overloaded.
 
-`Ledgerline-Timeout-Ms` goes with a commit to its sequencer, and a write whose client has left is not repeated after a takeover. A request's client and kind are not passed on: turns are taken where it arrives, and a batch holds many.
+`Ledgerline-Timeout-Ms` goes with a commit to its sequencer, and a write whose client has left is not repeated after a takeover. A call of its own also carries its client and its class of calls to the store. A batch does not: its commits took their turns where they arrived.
 
 Every figure is one run on a directory, with 12 columns, on a host that took 15 to 30% of the processor time. Every answer was right.
 
@@ -120,6 +120,8 @@ Every figure is one run on a directory, with 12 columns, on a host that took 15 
 **The aim of 90% is missed**: 83% in the last run, and 35% in the one before, where compilers took a third of the processor and the capacity was measured a minute later. Refusing and reading bodies took 3 to 4% there.
 The loss is in the first five seconds, in which the queue fills, clients open connections, and code that has never refused is compiled again. The window and the client's changes were not timed apart.
 The bench had hidden part of this: a writer waited for its last commit, which lowered the load. It no longer does in an overload.
+
+On a quiet host, and with [later changes](working-a-backlog-off.md#results), it was 91%.
 
 Plans were not changed. They miss the aim too, on one core: 51 of a capacity of 89 were in time with 638 due, and 185 of 337 with 484 due.
 In the second run only 17 a second were started or waiting when their clients left, and the rest were refused. But a plan took three times as long at the core as in the later run for the capacity, and the rate rose to the end.

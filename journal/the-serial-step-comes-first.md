@@ -92,6 +92,8 @@ Cheap turns had moved from a semaphore to a monitor, and a draft that keeps up m
 
 ## Left
 
+[A later entry](working-a-backlog-off.md) has what then ended the backlog, with compaction on followers and a warm heir.
+
 - A large commit still empties the pipeline once, and may do half as many probes in the draft as it has paths. The longest pause between acknowledgements was 0.65 s.
 - Its catch-up with removal records that came after its results were gathered is one pass on one core, about 0.8 s for 1.3M files.
 - Commits of fewer than 32,768 paths, restores, vacuum's claims and adoptions are still decided on their sixth try.

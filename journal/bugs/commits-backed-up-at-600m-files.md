@@ -12,6 +12,7 @@ The guess that the cache lost the digests of runs was right, and [that is fixed]
 **Tried** Up to 900 writers sent commits of 100 files for a minute to three coordinators of 256 MiB, on a MinIO in memory, and gave each up after 2 s. One coordinator was frozen for 3 s.
 Thirty other writers waited up to 5.6 s, and under 0.1 s from three seconds after the flood. That run had those two fixes, and no merges or plans.
 
-**Since then** Without a fault, [ten times the rates](../time-at-full-size.md#ten-times-the-rates) leave no backlog at 60M files. A kill during the merges still does, and `bench backlog` shows it on nine cores. 600M files have not been run again.
+**Since then** Without a fault, [ten times the rates](../time-at-full-size.md#ten-times-the-rates) leave no backlog at 60M files. [Five causes of the backlog after a kill](../working-a-backlog-off.md) were removed, and at 40M files it was then gone after 5 s, in one run on a quiet host.
+A run on a host that took much of the processor time never became calm. 600M files have not been run again.
 
-**Test** None.
+**Test** None of the whole. `LaneTest`, the client's `OverloadTest` and `MissedCheckpointsTest` have one for each cause.
