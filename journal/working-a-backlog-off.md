@@ -3,7 +3,7 @@
 ## The problem
 
 At 500 commits and 200 plans a second with three merges, a kill of the sequencer left commits behind until the load ended. [The guess](time-at-full-size.md#ten-times-the-rates) was that a commit cost the sequencer too much.
-That was a small part of it. In a profile of the two survivors, taken 7 to 37 s after a kill, **work on commits had about a seventh of the samples**:
+That was a small part of it. In a profile of the two survivors, taken 7 to 37 s after a kill, **work on commits had about a tenth of the samples**:
 
 | Share of the samples, % | Sequencer | Follower |
 | --- | --- | --- |
@@ -27,7 +27,7 @@ A kill stops commits for about 1.2 s, which leaves 600. Two coordinators have 3 
 2. A commit that had waited a second was hedged. The loser's client closed its connection, and three of those made the lane count as overloaded.
 3. It then refused after a second and served the newest first. Each refusal counted as a loss, so with 3,000 patient writers that never ended. The oldest commits waited 45 s.
 4. A client whose hedge had won tested the loser with a real read, after each of its attempts.
-5. The successor replayed and folded every checkpoint that its predecessor had folded without logging a root. None fitted. Commits wait once eight checkpoints have not been begun, and on two cores they once stood still for 6 s, and the lag for 15.
+5. The successor replayed and folded every checkpoint that its predecessor had folded without logging a root. None fitted. Commits wait once eight checkpoints have not been begun, and on two cores they once stood still for 6 s, and the lag for 15. That cause was found by reading, and the stall did not come back.
 
 ## What was built
 
@@ -72,7 +72,7 @@ One run each, on a virtual machine of 32 cores, with the distant store. Every an
 | The same, with a profiler and the collector's settings below | 6 to 7% | 120 to 467 | not in the 37 s left | 44,204 | 71 to 77 s |
 | All but the last two changes, and quicker folds of merges' results (`1682b7eb` with `61dbbd1f`) | 1% | 534, then 737 | **5 s** | 1 | 23 to 45 s |
 
-In the last, commits paused for 1.2 s and the slowest took 2.2. From 5 s after the kill, the p99 of any two seconds was 59 to 117 ms for plans and 192 to 360 for commits. Before the merges it was 69 to 76, and 179.
+In the last, commits paused for 1.2 s and the slowest took 2.2. From 5 s after the kill, the p99 of any two seconds was 53 to 117 ms for plans and 172 to 360 for commits. Before the merges it was 69 to 76, and 179.
 
 With the same build:
 
@@ -97,9 +97,9 @@ Its coordinators were paused for 8 to 20% of the time from early in the load on,
 
 ## What stands in the way of 3,000 commits a second
 
-At 2,193, the sequencer's cores were 83% busy and the followers' 57 to 66%. That is 1.5 ms for each commit there, and 2.2 at the receiver, where 12 cores allow 4 in all.
+At 2,193, the sequencer's cores were 81% busy and the followers' 55 to 65%. That is 1.5 ms for each commit there, and 2.2 at the receiver, where 12 cores allow 4 in all.
 
 - The collector takes 0.8 of the sequencer's cores. It allocates about 500 KB for each commit, and promotes about 55, of which the commit itself is 12.
 - In the earlier profile, no other part had over a ninth: folds and roots 11%, the log's requests 10%, preparing 8%, the draft 8%.
-- Two fifths of the draft are searches of runs that folds have made since the commit was prepared. A table of the paths of recent commits would spare those, and was not built.
+- Three tenths of the draft are searches of runs that folds have made since the commit was prepared. A table of the paths of recent commits would spare those, and was not built.
 - At the receiver, parsing and encoding 40 columns take 22%, and look-ups 20%.

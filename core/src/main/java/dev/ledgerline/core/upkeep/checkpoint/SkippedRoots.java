@@ -27,6 +27,8 @@ final class SkippedRoots {
     private static final Logger LOG = LoggerFactory.getLogger(SkippedRoots.class);
     private static final Duration RETRY_AFTER = Duration.ofSeconds(5);
 
+    private static final Duration POLL = Duration.ofMillis(20);
+
     /** Writing or reading a root takes a few times its size, and any process has room for one of this much. */
     private static final long AFFORDABLE_BYTES = 8 << 20;
 
@@ -70,7 +72,9 @@ final class SkippedRoots {
     /** Returns whether there was one. One that fails is tried again later, and holds up no regular checkpoint. */
     boolean writeOldest() {
         if (!isWriting.compareAndSet(false, true)) {
-            return !waiting.isEmpty();
+            // The caller comes back at once, and the other write may take long.
+            platform.sleep(POLL);
+            return true;
         }
         try {
             return writeOldest(table.head().peek());
