@@ -69,6 +69,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 The [known issues](../../README.md#known-issues) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
+- [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
@@ -142,7 +143,6 @@ None of these has a test. They come on top of the known issues that have no link
 
 - [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)
 - [Reads waited for a slot that was later than its copy](reads-wait-for-a-late-slot.md)
-- [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A copy that landed without its slot stopped a sound table](lone-copy-stopped-a-sound-table.md)
 - [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
 - [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)

@@ -9,7 +9,8 @@ An overwrite from collected literals is refused by [the rule on overwrites](../s
 
 - Collected values that the program puts into an `UPDATE`, `DELETE` or upsert as literals, as in `SET n = 8`, but for a `NOT IN` list.
   The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.aSelectStopsNoStatementWithPlainValues` requires to run.
-- Collected values in a comparison that filters an overwrite whose only source is its target, as in `WHERE id <= 7`. That is `DELETE … WHERE id > 7` in other words, and does what it says on the newest version.
+- Collected values in a comparison that filters an overwrite whose only source is its target, as in `WHERE id <= 7`. That is `DELETE … WHERE id > 7` in other words, and does what it says on the newest version. So do `id = 1 OR id = 7` and `array_contains`.
+  This is open, and `OverwriteRuleTest.aComparisonWithACollectedValueUndoesNoAppend` is expected to fail. To refuse every literal would stop each cleaning job that has once looked at its table.
   A list, as in `WHERE id IN (…)`, is refused like the same `DELETE` by `NOT IN`, also behind a checkpoint. See `OverwriteRuleTest.aFilterByCollectedValuesUndoesNoAppend`.
 - Rows that were collected by time travel, or from a feed of changes that names its end. The program has named their versions.
 

@@ -46,7 +46,10 @@ public sealed interface Source
     record Other() implements Source {}
 
     /** Rows of a table were kept for having one of a list of values in this column. */
-    record Listed(String column) implements Source {}
+    record Listed(String column) implements Source {
+        /** Stands for one that was renamed or computed. */
+        public static final String ANY_COLUMN = "";
+    }
 
     /** What rows of a table have been through. After both, a row may be there because the table lacked it. */
     enum Step implements Source {

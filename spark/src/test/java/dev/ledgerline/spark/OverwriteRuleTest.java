@@ -9,7 +9,9 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.ids;
 import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -203,6 +205,27 @@ class OverwriteRuleTest extends OnSpark {
         assertThat(highest()).isEqualTo(99);
         overwrite(rows);
         assertThat(ids(table)).containsExactly(1, 7, 7);
+    }
+
+    @Test
+    void alsoIfTheColumnHasAnotherNameByThen() throws Exception {
+        assertThat(highest()).isEqualTo(7);
+        appendOutside(table, 99, "d");
+
+        assertRefused(table, () -> overwrite("SELECT * FROM (SELECT id k, part FROM " + table + ") WHERE k IN (1, 7)"));
+    }
+
+    @Test
+    @KnownBug(value = "spark-stale-rows-that-pass-for-new", failsWith = "the other writer's row")
+    void aComparisonWithACollectedValueUndoesNoAppend() throws Exception {
+        long highest = highest();
+        appendOutside(table, 99, "d");
+
+        Throwable refusal = catchThrowable(() -> overwrite("SELECT * FROM " + table + " WHERE id <= " + highest));
+
+        assertThat(ids(table))
+                .as("the other writer's row, after the refusal %s", refusal)
+                .contains(99);
     }
 
     @Test

@@ -43,7 +43,6 @@ import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
-import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -249,9 +248,7 @@ public final class Provenance extends SparkListener {
             sources.removeIf(source -> source instanceof Source.Step || source instanceof Source.Listed);
             return sources;
         }
-        Trees.nodes(query, Filter.class).stream()
-                .flatMap(filter -> ValueLists.takenBy(filter.condition()))
-                .forEach(column -> sources.add(new Source.Listed(column)));
+        ValueLists.takenBy(query).forEach(column -> sources.add(new Source.Listed(column)));
         if (leaves.size() > 1) {
             sources.add(Source.Step.COMBINED);
         }
