@@ -65,3 +65,23 @@ But each attempt of a delete fetched all small files, which took 20 to 40 s, and
 for each attempt, and the next was slower still. Jobs that grow with the backlog are the next thing to try.
 
 **Tests** `UpkeepTest`, `HoldsTest`, `CensusTest`, `PackingTurnTest`, `BenchCommandTest`.
+
+## An hour, through thirty retentions
+
+`bench upkeep --profile distant --files-per-second 50 --seconds 3600 --kill-every 0`, once, at `2d041077`. The retention is two minutes. The machine ran other work, with a load average between 30 and 180 on 32 cores.
+It ingested 180,000 files beside 393 merges and 340 deletes, and the rows of all 19,066 versions were right.
+
+![Backlog, stored bytes, objects, memory, local disk and commits' waits over the hour](upkeep-hour.svg)
+
+| | Over the hour |
+| --- | --- |
+| Backlog | 800 to 2,000 files, or 16 to 40 s of ingest, with no trend. Packing was done 2 s after the last commit |
+| Stored bytes beyond the live rows | 180 to 830 MiB, with no trend after the first quarter |
+| Memory | 813 to 838 MiB after the first twenty minutes |
+| Commits' p99 | 198 to 287 ms from minute 14 to 52, and up to 535 before and after, while the machine was busiest |
+| Objects, and the log's bytes | **Grew**, by 150 objects and 0.6 MiB a minute. The largest local disk grew by 1.1 MiB a minute |
+
+A listing after 35 minutes showed what the objects were: plans, results and runs of ended merges and jobs, of every age. Cleanup spares those for an hour, which is the longest that a job may run.
+So they should level off just where this run ended. That was not seen, and takes a run of two hours.
+
+The corrections wrote ten bytes for each that was ingested, since this table has no deletion vectors. The slowest took 57 s.
