@@ -168,7 +168,7 @@ class Cluster(unittest.TestCase):
 
             do_POST = do_PUT = do_DELETE = do_GET
 
-        return self._serve(Handler)
+        return self.serve(Handler)
 
     def cut_s3_replies(self, is_cut: Callable[[str, str], bool]) -> None:
         """From now on, this process's requests whose method and path are chosen get only a status line."""
@@ -197,9 +197,9 @@ class Cluster(unittest.TestCase):
 
             do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
 
-        self.enterContext(mock.patch.dict("os.environ", AWS_ENDPOINT_URL=self._serve(Handler)))
+        self.enterContext(mock.patch.dict("os.environ", AWS_ENDPOINT_URL=self.serve(Handler)))
 
-    def _serve(self, handler: type[BaseHTTPRequestHandler]) -> str:
+    def serve(self, handler: type[BaseHTTPRequestHandler]) -> str:
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)

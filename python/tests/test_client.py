@@ -2,8 +2,10 @@
 
 import multiprocessing
 import pickle
+import time
 from concurrent.futures import ProcessPoolExecutor
 from datetime import timedelta
+from http.server import BaseHTTPRequestHandler
 
 import pandas as pd
 import polars as pl
@@ -81,6 +83,23 @@ class ClientTest(rig.Cluster):
             self.assertEqual((table.schema(), table.version()), (ONE.schema, 0))
         for given in ("id long", ["id"], {"id": pl.Int64}, None):
             self.assertRaisesRegex(ledgerline.SchemaError, "Give a schema", self.client.create_table, "bad", given)
+
+    def test_a_repeat_says_how_long_the_caller_has_waited(self) -> None:
+        waits = []
+
+        class BusyAtFirst(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                waits.append(self.headers["Ledgerline-Waited-Ms"])
+                time.sleep(0.05)
+                self.send_response_only(503 if len(waits) < 3 else 200)
+                self.end_headers()
+                self.wfile.write(b'{"tables": []}')
+
+        self.assertEqual(ledgerline.connect(self.serve(BusyAtFirst)).tables(), [])
+        first, second, third = waits
+        self.assertIsNone(first)
+        self.assertGreaterEqual(int(second), 50)
+        self.assertGreaterEqual(int(third), int(second) + 50)
 
     def test_an_append_tells_that_it_was_skipped(self) -> None:
         table = self.new_table(ONE.schema)

@@ -21,6 +21,7 @@ from ._members import AVOID_HEADER, DIGEST_HEADER, ID_HEADER, Coordinator, other
 # A coordinator that is silent for so long is left for the next. Each round doubles it, for work that is rightly slow.
 _SILENCE_SECONDS = 5.0
 _GATEWAY_STATUSES = (429, 502, 503, 504)
+_WAITED_HEADER = "Ledgerline-Waited-Ms"
 
 
 @dataclass(frozen=True)
@@ -85,7 +86,7 @@ class Transport:
         return Transport, self._arguments
 
     def send(self, request: Request) -> Reply:
-        """Every copy of a write has the same key and headers. Once one may have landed, only success settles it."""
+        """Every copy of a write has the same key. Once one may have landed, only success settles it."""
         headers = self._credentials | request.headers
         if request.is_write:
             headers["Idempotency-Key"] = str(uuid.uuid4())
@@ -102,6 +103,7 @@ class Transport:
             raise
 
     def _repeat(self, request: Request, headers: dict[str, str], setbacks: list[_Setback]) -> Reply:
+        start = time.monotonic()
         deadline, declined = None, None
         coordinators = self._coordinators
         count = len(coordinators)
@@ -110,6 +112,8 @@ class Transport:
             request.before_attempt()
             coordinator = coordinators[index % count]
             url = coordinator.url
+            if setbacks:
+                headers = headers | {_WAITED_HEADER: str(int(1000 * (time.monotonic() - start)))}
             try:
                 reply = self._ask(coordinator, request, headers, silence_seconds + request.wait_seconds)
                 self._learn(coordinator, reply.headers.get(DIGEST_HEADER))
