@@ -110,7 +110,7 @@ ones, up to three times. The log's writes are sent again sooner, at a quarter mo
 answers nothing earns none. The log's writes have a budget of their own, with 12 a second. A hedged write that is refused reads the object, since it may have met its twin.
 
 **Pacing.** The last two classes share a budget of bytes, which starts at 64 MiB a second and grows by a quarter for each second that
-work waits for it. It is halved when a third of the log's calls of 200 ms are in groups that take twice the usual time, down to 4 MiB a second. That floor rises
+work waits for it, or [faster](empty-disks.md) while the log has not been slow. It is halved when a third of the log's calls of 200 ms are in groups that take twice the usual time, down to 4 MiB a second. That floor rises
 while the backlog lasts. Workers do not call the log, and are not paced.
 
 Amazon allows a prefix 3,500 writes a second, and counts each deleted key as one. So a process deletes at most 2,000 keys a second from a bucket,
@@ -127,7 +127,7 @@ three: footers, indexes, then paths or statistics.
 For reads of older versions, a process also keeps the slots and the bitmaps of dead rows that it has seen. The oldest go first
 once they take a sixteenth of `--spill-cap`, or number about 50,000 with 1 GiB of memory.
 
-A coordinator compares the runs that it should hold with those that it has. It copies what is missing to the byte, in requests of up to 1 MiB.
+A coordinator compares the runs that it should hold with those that it has. It copies what is missing to the byte, in requests of 1 to 4 MiB.
 
 | runs | what is copied | when |
 | --- | --- | --- |
