@@ -5,10 +5,12 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.plan.Selection;
+import dev.ledgerline.core.run.Part;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.Hazard;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +27,21 @@ public final class Misreadings {
     private final Map<RunId, RoaringBitmap> harmed = new HashMap<>();
     private final Map<RunId, RoaringBitmap> withNullLists = new HashMap<>();
 
-    /** Reads the footers that it must. A file that has neither one nor a committed count is a {@code bad_request}. */
+    /** Names the rows whose files had no footer, in one stretch of a run. */
+    private record Unread(Object scope, RunId run, int stretch) {}
+
+    /**
+     * Reads the footers that it must. A file that has neither one nor a committed count is a {@code bad_request}.
+     *
+     * @param scope a file that is absent is looked for only once under equal scopes
+     */
     public Misreadings(
             Resources resources,
             WaitingThreads readers,
             TableInfo table,
             ImportedFiles imported,
             Client client,
+            Object scope,
             List<Selection> files) {
         this.client = client;
         hasStoredNames = Fields.all(table.schema()).stream()
@@ -39,7 +49,18 @@ public final class Misreadings {
         Footers footers = new Footers(resources, readers, table, imported, (folder, path) -> {
             throw Footers.uncounted(folder, path);
         });
-        checked = footers.check(files, true);
+        List<Selection> present = new ArrayList<>();
+        for (Selection some : files) {
+            RoaringBitmap absent = resources.cache().peek(unreadOf(scope, some));
+            present.add(absent == null ? some : new Selection(some.run(), RoaringBitmap.andNot(some.rows(), absent)));
+        }
+        checked = footers.check(present, true);
+        for (Selection some : files) {
+            RoaringBitmap absent = rowsOf(some.run().ref().id()).unknownAmong(some.rows());
+            if (!absent.isEmpty()) {
+                resources.cache().put(unreadOf(scope, some), absent, absent.getLongSizeInBytes());
+            }
+        }
         footers.readInt96(files, checked, this::matters, null);
         for (Selection some :
                 Footers.having(files, checked, gaps -> problemOf(gaps).isPresent())) {
@@ -64,6 +85,10 @@ public final class Misreadings {
     /** For a file that was committed without one. */
     public long recordCount(RunId run, int row) {
         return rowsOf(run).recordCount(row).orElseThrow();
+    }
+
+    private static Unread unreadOf(Object scope, Selection files) {
+        return new Unread(scope, files.run().ref().id(), files.rows().first() / Part.MAX_BLOCK_ROWS);
     }
 
     private CheckedRows rowsOf(RunId run) {

@@ -70,8 +70,8 @@ record PieceWriter(Means means, Shelf shelf, TableInfo table, ImportedFiles impo
         Turns.leave();
         means.places.acquireUninterruptibly();
         try {
-            Misreadings misreadings =
-                    new Misreadings(means.resources, means.waiters, table, imported, shelf.client(), files);
+            Misreadings misreadings = new Misreadings(
+                    means.resources, means.waiters, table, imported, shelf.client(), shelf.generation(), files);
             List<Manifest> manifests = new ArrayList<>();
             List<Vectored> vectored = new ArrayList<>();
             try (Reservation unused = reserve(PIECE_BYTES)) {

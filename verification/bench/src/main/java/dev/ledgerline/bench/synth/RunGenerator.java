@@ -94,7 +94,13 @@ public final class RunGenerator {
         for (int i = 0; i < count; i++) {
             FileEntry entry = tile[i].moveTo(numbers[first + i]);
             int length = table.names().spell(numbers[first + i], path);
-            batch.addEntry(path, 0, length, entry.sizeBytes(), entry.modificationMillis(), RowBatch.DATA_CHANGE);
+            batch.addEntry(
+                    path,
+                    0,
+                    length,
+                    entry.sizeBytes(),
+                    entry.modificationMillis(),
+                    RowBatch.DATA_CHANGE | RowBatch.CONFORMS);
         }
     }
 
