@@ -220,6 +220,32 @@ class ManifestsTest(unittest.TestCase):
             self.assertRegex(str(table.load().inspect.files()["file_path"].to_pylist()), f"refused-since.*{reason}")
             self.assertEqual(table.load().scan("id = 1").to_arrow()["b"].to_pylist(), [20])
 
+    def test_a_path_that_is_committed_again_is_checked_again(self) -> None:
+        row = {"id": [1], "a": [10], "b": [20]}
+        for times in ({}, {}), ({"modificationTime": 1}, {"modificationTime": 2}):
+            table = Listed({"id": "long", "a": "long", "b": "long"}, [])
+            add = table.write(with_ids(row), {}, "same.parquet")
+            table.send({"add": add | times[0]})
+            self.assert_rows(table, [{"id": 1, "a": 10, "b": 20}])
+
+            self.assertEqual(table.write(with_ids(row, [1, 3, 2]), {}, "same.parquet"), add)
+            table.send({"add": add | times[1]})
+
+            with self.assertRaisesRegex(FileNotFoundError, "refused-since"):
+                table.readers()["PyIceberg"]()
+
+    def test_a_sound_file_is_not_opened_again_in_another_run(self) -> None:
+        table = Listed({"id": "long", "a": "long"}, [])
+        add = table.write(with_ids({"id": [1], "a": [2]}), {}, "once.parquet")
+        table.send({"add": add | {"modificationTime": 1}})
+        table.load()
+        pq.write_table(with_ids({"id": [1], "a": [2]}, [2, 1]), table.folder / "once.parquet")
+
+        call("POST", table.name + "/checkpoints?full=true")
+        table.write(with_ids({"id": [3], "a": [4]}), {})
+
+        self.assertNotIn("refused", str(table.load().inspect.files()["file_path"].to_pylist()))
+
     def test_a_null_list_of_structs_is_never_given_as_an_empty_one(self) -> None:
         element = {"type": "struct", "fields": [{"name": "n", "type": "long", "nullable": True}]}
         table = Listed({"id": "long", "legs": {"type": "array", "elementType": element, "containsNull": True}}, [])

@@ -5,7 +5,8 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.plan.Selection;
-import dev.ledgerline.core.run.Part;
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.parquet.ColumnLookup;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -27,13 +30,10 @@ public final class Misreadings {
     private final Map<RunId, RoaringBitmap> harmed = new HashMap<>();
     private final Map<RunId, RoaringBitmap> withNullLists = new HashMap<>();
 
-    /** Names the rows whose files had no footer, in one stretch of a run. */
-    private record Unread(Object scope, RunId run, int stretch) {}
-
     /**
      * Reads the footers that it must. A file that has neither one nor a committed count is a {@code bad_request}.
      *
-     * @param scope a file that is absent is looked for only once under equal scopes
+     * @param sound for the same columns and client. It is asked for only if some file does not conform
      */
     public Misreadings(
             Resources resources,
@@ -41,26 +41,16 @@ public final class Misreadings {
             TableInfo table,
             ImportedFiles imported,
             Client client,
-            Object scope,
-            List<Selection> files) {
+            Supplier<SoundFiles> sound,
+            List<Selection> listed) {
+        List<Selection> files = withoutKnown(listed, sound);
         this.client = client;
         hasStoredNames = Fields.all(table.schema()).stream()
                 .anyMatch(field -> !field.physicalName().equals(field.name()));
         Footers footers = new Footers(resources, readers, table, imported, (folder, path) -> {
             throw Footers.uncounted(folder, path);
         });
-        List<Selection> present = new ArrayList<>();
-        for (Selection some : files) {
-            RoaringBitmap absent = resources.cache().peek(unreadOf(scope, some));
-            present.add(absent == null ? some : new Selection(some.run(), RoaringBitmap.andNot(some.rows(), absent)));
-        }
-        checked = footers.check(present, true);
-        for (Selection some : files) {
-            RoaringBitmap absent = rowsOf(some.run().ref().id()).unknownAmong(some.rows());
-            if (!absent.isEmpty()) {
-                resources.cache().put(unreadOf(scope, some), absent, absent.getLongSizeInBytes());
-            }
-        }
+        checked = footers.check(files, true);
         footers.readInt96(files, checked, this::matters, null);
         for (Selection some :
                 Footers.having(files, checked, gaps -> problemOf(gaps).isPresent())) {
@@ -69,6 +59,41 @@ public final class Misreadings {
         if (client == Client.PYICEBERG) {
             FileSearch search = new FileSearch(resources, readers, table, footers::folderOf);
             files.forEach(some -> withNullLists.put(some.run().ref().id(), new NullLists(table).among(some, search)));
+        }
+        for (Selection some : files) {
+            RunId run = some.run().ref().id();
+            forEachUnstated(some, (row, fingerprint) -> {
+                if (problemOf(run, row) == null) {
+                    sound.get().add(fingerprint);
+                }
+            });
+        }
+    }
+
+    private static List<Selection> withoutKnown(List<Selection> listed, Supplier<SoundFiles> sound) {
+        List<Selection> unknown = new ArrayList<>();
+        for (Selection some : listed) {
+            RoaringBitmap rows = some.rows().clone();
+            forEachUnstated(some, (row, fingerprint) -> {
+                if (sound.get().contains(fingerprint)) {
+                    rows.remove(row);
+                }
+            });
+            if (!rows.isEmpty()) {
+                unknown.add(new Selection(some.run(), rows));
+            }
+        }
+        return unknown;
+    }
+
+    /** Gives the row and the fingerprint of each file that is not stated to conform, and that needs no footer for its count. */
+    private static void forEachUnstated(Selection files, BiConsumer<Integer, Long> action) {
+        FileValues values = new FileValues(List.of());
+        for (EntryCursor entry = files.run().entries(files.rows()); entry.advance(); ) {
+            long fingerprint = (entry.flags() & RowBatch.CONFORMS) == 0 ? SoundFiles.fingerprintOf(entry) : 0;
+            if (fingerprint != 0 && values.recordCounts().isPresent(values.seek(files.run(), entry.row()))) {
+                action.accept(entry.row(), fingerprint);
+            }
         }
     }
 
@@ -85,10 +110,6 @@ public final class Misreadings {
     /** For a file that was committed without one. */
     public long recordCount(RunId run, int row) {
         return rowsOf(run).recordCount(row).orElseThrow();
-    }
-
-    private static Unread unreadOf(Object scope, Selection files) {
-        return new Unread(scope, files.run().ref().id(), files.rows().first() / Part.MAX_BLOCK_ROWS);
     }
 
     private CheckedRows rowsOf(RunId run) {

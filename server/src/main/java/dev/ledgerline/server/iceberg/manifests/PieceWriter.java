@@ -21,11 +21,13 @@ import dev.ledgerline.core.write.commit.KeySearch;
 import dev.ledgerline.parquet.PositionDeletes;
 import dev.ledgerline.server.iceberg.FileValues;
 import dev.ledgerline.server.iceberg.Misreadings;
+import dev.ledgerline.server.iceberg.SoundFiles;
 import dev.ledgerline.server.iceberg.manifests.ManifestWriter.Listed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,13 @@ import org.jspecify.annotations.Nullable;
  * client may misread is listed under a name that does not exist and that says why, so just the scans that need it fail.
  * Thread-safe.
  */
-record PieceWriter(Means means, Shelf shelf, TableInfo table, ImportedFiles imported, ManifestLayout layout) {
+record PieceWriter(
+        Means means,
+        Shelf shelf,
+        TableInfo table,
+        ImportedFiles imported,
+        ManifestLayout layout,
+        Supplier<SoundFiles> sound) {
     /** What one piece holds at most: decoded statistics, and a manifest with its copies. */
     private static final long PIECE_BYTES = 6 << 20;
 
@@ -70,8 +78,8 @@ record PieceWriter(Means means, Shelf shelf, TableInfo table, ImportedFiles impo
         Turns.leave();
         means.places.acquireUninterruptibly();
         try {
-            Misreadings misreadings = new Misreadings(
-                    means.resources, means.waiters, table, imported, shelf.client(), shelf.generation(), files);
+            Misreadings misreadings =
+                    new Misreadings(means.resources, means.waiters, table, imported, shelf.client(), sound, files);
             List<Manifest> manifests = new ArrayList<>();
             List<Vectored> vectored = new ArrayList<>();
             try (Reservation unused = reserve(PIECE_BYTES)) {

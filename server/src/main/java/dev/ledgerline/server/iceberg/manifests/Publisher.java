@@ -21,10 +21,12 @@ import dev.ledgerline.core.upkeep.cleanup.ManifestFolders.Generation;
 import dev.ledgerline.core.write.commit.KeySearch;
 import dev.ledgerline.server.iceberg.Client;
 import dev.ledgerline.server.iceberg.IcebergSchema;
+import dev.ledgerline.server.iceberg.SoundFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Stores a version's manifests, their list and its metadata, and reuses what it stored for earlier ones. Thread-safe. */
@@ -55,6 +57,9 @@ final class Publisher {
 
     /** @param shape stands for all that the manifests depend on, apart from the files */
     private record PieceKey(Generation generation, String shape, String files) {}
+
+    /** A file that was absent counts as sound, and so is looked for again in the next generation. */
+    private record SoundKey(Generation generation, String shape, int places) {}
 
     Publisher(Resources resources, WaitingThreads waiters) {
         this.resources = resources;
@@ -129,7 +134,6 @@ final class Publisher {
 
     private List<Manifest> manifestsOf(Shelf shelf, TableInfo version, View view, int atOnce) {
         ManifestLayout layout = ManifestLayout.of(version.definition(), version.liveFiles());
-        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout);
         String shape = KeySearch.hash(List.of(
                         layout.header(),
                         layout.statistics(),
@@ -137,6 +141,10 @@ final class Publisher {
                         view.imported().hasNoSpares(),
                         shelf.client())
                 .toString());
+        SoundKey soundKey = new SoundKey(shelf.generation(), shape, SoundFiles.placesFor(version.liveFiles()));
+        Supplier<SoundFiles> sound =
+                () -> cache.getShared(soundKey, () -> new SoundFiles(version.liveFiles()), SoundFiles::bytes);
+        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout, sound);
         List<Piece> pieces = Piece.of(view.files());
         List<List<Manifest>> written = new ArrayList<>(Collections.nCopies(pieces.size(), List.of()));
         resources
