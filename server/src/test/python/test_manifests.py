@@ -187,6 +187,17 @@ class ManifestsTest(unittest.TestCase):
         self.assertEqual(len(list(loaded.scan(where("EqualTo", "seen", moment)).plan_files())), 1)
         self.assertEqual(len(list(loaded.scan(where("EqualTo", "kg", 2.5)).plan_files())), 2)
 
+    def test_bounds_of_decimals_of_every_length_prune_exactly(self) -> None:
+        table = Listed({"id": "long", "fee": "decimal(18,0)"}, [])
+        fees = [Decimal(sign * n) for n in (1, 127, 128, 129, 32768, 10**18 - 1) for sign in (1, -1)]
+        for i, fee in enumerate(fees):
+            rows = with_ids({"id": [i], "fee": pa.array([fee], pa.decimal128(18, 0))})
+            table.write(rows, {"minValues": {"fee": int(fee)}, "maxValues": {"fee": int(fee)}})
+        loaded = table.load()
+        for i, fee in enumerate(fees):
+            scan = loaded.scan(where("EqualTo", "fee", fee))
+            self.assertEqual((len(list(scan.plan_files())), scan.to_arrow()["id"].to_pylist()), (1, [i]))
+
     def test_nan_and_contradictory_statistics_hide_no_row(self) -> None:
         table = Listed({"id": "long", "kg": "double"}, [])
         table.write(with_ids({"id": [1], "kg": [float("nan")]}), {"minValues": {"kg": 1}, "maxValues": {"kg": "NaN"}})

@@ -118,6 +118,10 @@ public final class ManifestFolders {
     /** Its {@code rest} is what follows the start that was asked for. */
     public record Pointer(String rest, Generation generation, ByteBuffer content) {}
 
+    public void deletePointers() {
+        delete(POINTERS, generation -> true);
+    }
+
     public void deleteExpired(long nowMillis) {
         Predicate<Generation> isExpired = generation -> generation.expiryMillis < nowMillis;
         // Most tables have none, and then cost one request.

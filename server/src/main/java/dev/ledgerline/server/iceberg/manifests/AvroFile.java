@@ -13,8 +13,21 @@ import org.apache.avro.generic.GenericDatumWriter;
 
 /** Gathers records that are encoded already. Deflate is the one compression that every engine has. */
 final class AvroFile {
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    /** Doubled four times, it is still below the half of a region at which the collector treats an array as huge. */
+    private static final int FIRST_BYTES = 30 << 10;
+
+    private final Content bytes = new Content();
     private final DataFileWriter<Object> file;
+
+    private static final class Content extends ByteArrayOutputStream {
+        Content() {
+            super(FIRST_BYTES);
+        }
+
+        ByteBuffer view() {
+            return ByteBuffer.wrap(buf, 0, count);
+        }
+    }
 
     AvroFile(Schema schema, Map<String, String> header) {
         file = new DataFileWriter<>(new GenericDatumWriter<>(schema)).setCodec(CodecFactory.deflateCodec(1));
@@ -41,12 +54,12 @@ final class AvroFile {
         return bytes.size();
     }
 
-    byte[] finish() {
+    ByteBuffer finish() {
         try {
             file.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return bytes.toByteArray();
+        return bytes.view();
     }
 }

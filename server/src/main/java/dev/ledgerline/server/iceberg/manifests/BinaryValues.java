@@ -35,6 +35,8 @@ final class BinaryValues {
             return writeText(texts.data(), texts.start(row), texts.length(row), isUpper, out);
         } else if (values instanceof DoubleVector numbers) {
             return writeFloating(type, numbers.get(row), isUpper, out);
+        } else if (type instanceof DataType.Decimal && values instanceof LongVector numbers) {
+            writeUnscaled(numbers.get(row), out);
         } else if (type instanceof DataType.Decimal) {
             byte[] unscaled = unscaled(values, row).toByteArray();
             writeBytes(unscaled, 0, unscaled.length, out);
@@ -50,9 +52,22 @@ final class BinaryValues {
 
     static void writeBytes(byte[] bytes, int start, int length, ByteSink out) {
         out.writeZigzag(length);
+        append(bytes, start, length, out);
+    }
+
+    static void append(byte[] bytes, int start, int length, ByteSink out) {
         out.reserve(length);
         System.arraycopy(bytes, start, out.bytes, out.size, length);
         out.size += length;
+    }
+
+    /** In two's complement, the highest byte first, and in as few as it needs. */
+    private static void writeUnscaled(long value, ByteSink out) {
+        int bytes = (Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / Byte.SIZE + 1;
+        out.writeZigzag(bytes);
+        for (int i = bytes - 1; i >= 0; i--) {
+            out.writeByte((int) (value >> (i * Byte.SIZE)));
+        }
     }
 
     private static void writeWhole(Primitive type, long value, boolean isUpper, ByteSink out) {

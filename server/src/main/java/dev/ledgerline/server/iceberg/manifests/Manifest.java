@@ -42,7 +42,7 @@ record Manifest(
                   {"name":"lower_bound","type":["null","bytes"],"default":null,"field-id":510},
                   {"name":"upper_bound","type":["null","bytes"],"default":null,"field-id":511}]}}]}]}""");
 
-    static byte[] listOf(List<Manifest> manifests) {
+    static ByteBuffer listOf(List<Manifest> manifests) {
         AvroFile list = new AvroFile(LISTED, Map.of("format-version", "2"));
         ByteSink record = new ByteSink(256);
         for (Manifest manifest : manifests) {

@@ -6,6 +6,7 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.table.Ledger;
@@ -18,6 +19,8 @@ import dev.ledgerline.server.iceberg.manifests.Publisher.Publication;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,7 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
 
     private final Ledger ledger;
     private final Platform platform;
+    private final Cores cores;
     private final Publisher publisher;
     private final SharedJobs<Load, Look> looks;
 
@@ -48,6 +52,7 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
     public ManifestLoads(Ledger ledger, Resources resources, Admission lanes) {
         this.ledger = ledger;
         platform = resources.platform();
+        cores = resources.cores();
         publisher = new Publisher(resources, IcebergCatalog.footerReaders(lanes));
         looks = new SharedJobs<>("manifests", lanes.tasks().places());
     }
@@ -85,7 +90,15 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
             Load exact = new Load(load.table, At.version(version.version()), load.client);
             return slow.current(exact, () -> publisher.publish(table, version, load.client, Duration.ZERO));
         }
-        return CompletableFuture.completedFuture(publisher.publish(table, version, load.client, Duration.ZERO));
+        // A lag that is stated again must not bring back an earlier version than this.
+        Future<?> forgotten = cores.submitBlocking(Executors.callable(() -> {
+            if (load.at.isNewest()) {
+                publisher.foldersOf(version).deletePointers();
+            }
+        }));
+        Publication fresh = publisher.publish(table, version, load.client, Duration.ZERO);
+        Cores.await(forgotten);
+        return CompletableFuture.completedFuture(fresh);
     }
 
     /** Once half of the lag is used, a load also begins the next publication, so that the loads of a busy reader never wait. */

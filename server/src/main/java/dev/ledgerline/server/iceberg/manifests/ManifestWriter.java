@@ -2,19 +2,22 @@ package dev.ledgerline.server.iceberg.manifests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ledgerline.core.run.EntryCursor;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.parquet.PositionDeletes;
 import dev.ledgerline.server.iceberg.FileValues;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Encodes one manifest, either of data files or of delete files. Every entry has the status "existing". */
 final class ManifestWriter {
     private static final int NULL = 0;
     private static final int PRESENT = 1;
+
+    private static final byte[] PARQUET = "PARQUET".getBytes(UTF_8);
 
     private final boolean hasDeletes;
     private final AvroFile file;
@@ -35,10 +38,14 @@ final class ManifestWriter {
         partitions = new Partitions(layout.partitionTypes());
     }
 
-    /** @param statistics writes the five maps that follow the columns' sizes */
-    void addData(Listed data, FileValues values, int index, Consumer<ByteSink> statistics) {
-        begin(data, values, index);
-        statistics.accept(entry);
+    /** @param folder in UTF-8, with its slash: where the file is listed */
+    void addData(byte[] folder, EntryCursor data, Run run, long recordCount, FileValues values, Statistics statistics) {
+        begin();
+        entry.writeZigzag(folder.length + data.pathLength());
+        BinaryValues.append(folder, 0, folder.length, entry);
+        BinaryValues.append(data.pathBytes(), 0, data.pathLength(), entry);
+        describe(recordCount, data.size(), values, values.seek(run, data.row()));
+        statistics.write(run, data.row(), recordCount, values, entry);
         entry.writeZigzag(NULL);
         entry.writeZigzag(NULL);
         file.append(entry);
@@ -46,7 +53,9 @@ final class ManifestWriter {
 
     /** Engines that do not know "referenced_data_file" find the one data file by the bounds of the path. */
     void addDeletes(Listed deletes, String dataFile, FileValues values, int index) {
-        begin(deletes, values, index);
+        begin();
+        writeText(deletes.location);
+        describe(deletes.rows, deletes.bytes, values, index);
         for (int counts = 0; counts < 3; counts++) {
             entry.writeZigzag(NULL);
         }
@@ -63,21 +72,23 @@ final class ManifestWriter {
         file.append(entry);
     }
 
-    private void begin(Listed listed, FileValues values, int index) {
+    private void begin() {
         entry.writeZigzag(0);
         writeOptional(LoadReply.HISTORY_ID);
         writeOptional(Manifest.SEQUENCE_NUMBER);
         writeOptional(Manifest.SEQUENCE_NUMBER);
         entry.writeZigzag(hasDeletes ? 1 : 0);
-        writeText(listed.location);
-        writeText("PARQUET");
+    }
+
+    private void describe(long recordCount, long bytes, FileValues values, int index) {
+        BinaryValues.writeBytes(PARQUET, 0, PARQUET.length, entry);
         partitions.write(values, index, entry);
-        entry.writeZigzag(listed.rows);
-        entry.writeZigzag(listed.bytes);
+        entry.writeZigzag(recordCount);
+        entry.writeZigzag(bytes);
         entry.writeZigzag(NULL);
         files++;
-        rows += listed.rows;
-        fileBytes += listed.bytes;
+        rows += recordCount;
+        fileBytes += bytes;
     }
 
     private void writeOptional(long number) {
@@ -95,15 +106,10 @@ final class ManifestWriter {
     }
 
     /** @param store takes the content, and returns its location */
-    Manifest finish(Function<byte[], String> store) {
-        byte[] content = file.finish();
+    Manifest finish(Function<ByteBuffer, String> store) {
+        ByteBuffer content = file.finish();
+        int bytes = content.remaining();
         return new Manifest(
-                store.apply(content),
-                content.length,
-                hasDeletes,
-                files,
-                rows,
-                fileBytes,
-                ByteBuffer.wrap(partitions.summary()));
+                store.apply(content), bytes, hasDeletes, files, rows, fileBytes, ByteBuffer.wrap(partitions.summary()));
     }
 }

@@ -1,10 +1,11 @@
 package dev.ledgerline.server.iceberg.manifests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.core.cache.ImportedFiles;
-import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
@@ -23,17 +24,15 @@ import dev.ledgerline.server.iceberg.FileValues;
 import dev.ledgerline.server.iceberg.Misreadings;
 import dev.ledgerline.server.iceberg.SoundFiles;
 import dev.ledgerline.server.iceberg.manifests.ManifestWriter.Listed;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the manifests of pieces of one version, with a position delete file for each deletion vector. A file that the
- * client may misread is listed under a name that does not exist and that says why, so just the scans that need it fail.
- * Thread-safe.
+ * Stores the manifests of pieces of one version, with a position delete file for each deletion vector. Thread-safe.
  */
 record PieceWriter(
         Means means,
@@ -42,13 +41,11 @@ record PieceWriter(
         ImportedFiles imported,
         ManifestLayout layout,
         Supplier<SoundFiles> sound) {
-    /** What one piece holds at most: decoded statistics, and a manifest with its copies. */
+    /** What one piece holds at most: decoded statistics, and the manifests on their way to the store. */
     private static final long PIECE_BYTES = 6 << 20;
 
-    private static final int MANIFEST_BYTES = 1 << 20;
     private static final int MOST_PIECES_AT_ONCE = 8;
     private static final int ROWS_PER_SLICE = 128;
-    private static final int LONGEST_REASON = 160;
     private static final int CACHED_BYTES = 512;
 
     /** A delete file then has up to 3 MB. */
@@ -80,12 +77,14 @@ record PieceWriter(
         try {
             Misreadings misreadings =
                     new Misreadings(means.resources, means.waiters, table, imported, shelf.client(), sound, files);
-            List<Manifest> manifests = new ArrayList<>();
             List<Vectored> vectored = new ArrayList<>();
-            try (Reservation unused = reserve(PIECE_BYTES)) {
-                writeData(files, misreadings, manifests, vectored);
+            List<Manifest> manifests = new ArrayList<>();
+            try (Reservation unused = reserve(PIECE_BYTES);
+                    ManifestSeries data = new ManifestSeries(shelf, layout, false, means.resources.cores())) {
+                writeData(files, misreadings, data, vectored);
+                manifests.addAll(data.finish());
             }
-            writeDeletes(vectored, manifests);
+            manifests.addAll(writeDeletes(vectored));
             return List.copyOf(manifests);
         } finally {
             means.places.release();
@@ -93,10 +92,10 @@ record PieceWriter(
     }
 
     private void writeData(
-            List<Selection> files, Misreadings misreadings, List<Manifest> manifests, List<Vectored> vectored) {
+            List<Selection> files, Misreadings misreadings, ManifestSeries out, List<Vectored> vectored) {
         FileValues values = new FileValues(layout.partitionTypes());
         Statistics statistics = new Statistics(layout);
-        ManifestWriter writer = null;
+        ListedFolders folders = new ListedFolders(shelf, table.location(), imported);
         int written = 0;
         for (Selection some : files) {
             Run run = some.run();
@@ -109,48 +108,27 @@ record PieceWriter(
                 long rows = values.recordCounts().isPresent(index)
                         ? values.recordCounts().get(index)
                         : misreadings.recordCount(run.ref().id(), row);
-                String location =
-                        locationOf(entry, misreadings.problemOf(run.ref().id(), row));
+                byte[] folder =
+                        folders.of(entry, misreadings.problemOf(run.ref().id(), row));
                 if (RowBatch.hasVector(entry.flags())) {
-                    vectored.add(new Vectored(run, row, entry.flags(), location));
+                    vectored.add(new Vectored(run, row, entry.flags(), new String(folder, UTF_8) + entry.path()));
                 }
-                writer = withRoom(writer, false, manifests);
-                writer.addData(
-                        new Listed(location, rows, entry.size()),
-                        values,
-                        index,
-                        out -> statistics.write(run, row, rows, values, out));
+                out.withRoom().addData(folder, entry, run, rows, values, statistics);
             }
         }
-        finish(writer, manifests);
     }
 
-    private String locationOf(EntryCursor entry, @Nullable String misreading) {
-        String path = entry.path();
-        String folder = (entry.flags() & RowBatch.EXTERNAL) == 0 ? table.location() : imported.lastingRootOf(path);
-        String problem = misreading;
-        if (problem == null && (path.indexOf('#') >= 0 || path.indexOf('?') >= 0) && Stores.isRemote(folder)) {
-            problem = "has a character in its name at which clients of S3 cut the name short";
-        }
-        if (problem == null) {
-            return shelf.client().spell(folder.endsWith("/") ? folder + path : folder + "/" + path);
-        }
-        String reason = problem.replaceAll("[^A-Za-z0-9_]+", "-");
-        return shelf.absent(
-                "refused-since-it-" + reason.substring(0, Math.min(reason.length(), LONGEST_REASON)) + "/" + path);
-    }
-
-    private void writeDeletes(List<Vectored> files, List<Manifest> manifests) {
+    private List<Manifest> writeDeletes(List<Vectored> files) {
         Listed[] deletes = new Listed[files.size()];
         means.waiters.forEach(files.size(), i -> deletes[i] = deleteFileOf(files.get(i)));
         FileValues values = new FileValues(layout.partitionTypes());
-        ManifestWriter writer = null;
-        for (int i = 0; i < files.size(); i++) {
-            Vectored file = files.get(i);
-            writer = withRoom(writer, true, manifests);
-            writer.addDeletes(deletes[i], file.location, values, values.seek(file.run, file.row));
+        try (ManifestSeries out = new ManifestSeries(shelf, layout, true, means.resources.cores())) {
+            for (int i = 0; i < files.size(); i++) {
+                Vectored file = files.get(i);
+                out.withRoom().addDeletes(deletes[i], file.location, values, values.seek(file.run, file.row));
+            }
+            return out.finish();
         }
-        finish(writer, manifests);
     }
 
     /** One for each data file, since Polars reads no other kind. */
@@ -171,24 +149,12 @@ record PieceWriter(
                             try (Reservation unused = reserve(Math.min(PIECE_BYTES, (16 << 10) + 16 * count))) {
                                 byte[] content = PositionDeletes.of(file.location, DeletedRows.of(vector));
                                 return new Listed(
-                                        shelf.put(Shelf.newEnding("parquet"), content), count, content.length);
+                                        shelf.put(Shelf.newEnding("parquet"), ByteBuffer.wrap(content)),
+                                        count,
+                                        content.length);
                             }
                         },
                         listed -> CACHED_BYTES);
-    }
-
-    private ManifestWriter withRoom(@Nullable ManifestWriter writer, boolean hasDeletes, List<Manifest> manifests) {
-        if (writer != null && writer.bytesSoFar() < MANIFEST_BYTES) {
-            return writer;
-        }
-        finish(writer, manifests);
-        return new ManifestWriter(layout, hasDeletes);
-    }
-
-    private void finish(@Nullable ManifestWriter writer, List<Manifest> manifests) {
-        if (writer != null) {
-            manifests.add(writer.finish(content -> shelf.put(Shelf.newEnding("avro"), content)));
-        }
     }
 
     private Reservation reserve(long bytes) {

@@ -11,6 +11,7 @@ import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.plan.Selection;
+import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.WaitingThreads;
@@ -38,7 +39,7 @@ final class Publisher {
     private static final Duration REUSED_FOR = Duration.ofHours(1);
 
     private static final int PIECES_AT_ONCE = 8;
-    private static final int LARGE_PIECES_AT_ONCE = 4;
+    private static final int LARGE_PIECES_AT_ONCE = 2;
     private static final int BYTES_PER_PIECE = 1024;
     private static final int ATTEMPTS = 3;
 
@@ -116,17 +117,16 @@ final class Publisher {
         }
         try (Loan memory = cache.newLoan()) {
             memory.resize(listBytes);
-            List<Manifest> manifests = resources
-                    .cores()
-                    .inTurn(
-                            isLarge ? Effort.bulk() : Effort.costly(),
-                            () -> manifestsOf(shelf, version, view, isLarge ? LARGE_PIECES_AT_ONCE : PIECES_AT_ONCE));
+            Cores cores = resources.cores();
+            List<Manifest> manifests = isLarge
+                    ? cores.inBulk(() -> manifestsOf(shelf, version, view, LARGE_PIECES_AT_ONCE))
+                    : cores.inTurn(Effort.costly(), () -> manifestsOf(shelf, version, view, PIECES_AT_ONCE));
             String list = Shelf.newEnding("list.avro");
             String file = Shelf.newEnding("metadata.json");
             String metadata = LoadReply.metadata(version, shelf, shelf.locationOf(list), manifests);
             List<Runnable> writes = List.of(
-                    () -> shelf.put(list, Manifest.listOf(manifests)), () -> shelf.put(file, metadata.getBytes(UTF_8)));
-            resources.cores().forEachBlocking(writes, writes.size(), Runnable::run);
+                    () -> shelf.put(list, Manifest.listOf(manifests)), () -> shelf.put(file, UTF_8.encode(metadata)));
+            cores.forEachBlocking(writes, writes.size(), Runnable::run);
             return new Publication(
                     version.version(), shelf.generation(), LoadReply.of(shelf.locationOf(file), metadata));
         }

@@ -15,9 +15,9 @@ record Shelf(ManifestFolders folders, Generation generation, Client client) {
     }
 
     /** Returns the location. */
-    String put(String ending, byte[] content) {
+    String put(String ending, ByteBuffer content) {
         Turns.leave();
-        folders.put(generation, ending, ByteBuffer.wrap(content));
+        folders.put(generation, ending, content);
         return locationOf(ending);
     }
 

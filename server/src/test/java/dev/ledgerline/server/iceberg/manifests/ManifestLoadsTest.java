@@ -145,6 +145,20 @@ public class ManifestLoadsTest {
     }
 
     @Test
+    void aLagThatIsStatedAgainBringsNoEarlierVersionBack() {
+        String table = first.create("again");
+        setLag(table, "PT1H");
+        load(first, "again");
+        long fresh = first.send("PATCH " + table, "{\"properties\":{\"iceberg.lag\":null}}")
+                .version();
+        assertThat(versionOf(load(first, "again"))).isEqualTo(fresh);
+
+        setLag(table, "PT1H");
+
+        assertThat(versionOf(load(second, "again"))).isGreaterThanOrEqualTo(fresh);
+    }
+
+    @Test
     void aLagEndsBeforeVacuumCanTakeItsFiles() {
         String table = first.create("brief");
         first.send("PATCH " + table, "{\"retention\":\"PT2S\"}").expect(200);
