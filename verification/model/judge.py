@@ -72,7 +72,7 @@ class Judge:
             read = Read(Table(table.name, {gone: table.newest} | table.versions), gone, None, Filter())
             for name in (name for name in QUICK_READERS if name in self.readers):
                 self._note(name, _unless_gone(partial(self.readers[name].rows, read)), f"{table.name} at {gone}")
-            for name, feed in self.feeds.items():
+            for name, feed in self.feeds.items() if gone + 1 not in table.erasures else ():
                 fault = _unless_gone(partial(feed, table.name, gone, first, read.names))
                 self._note(name, fault, f"{table.name} after {gone}")
 

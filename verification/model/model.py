@@ -59,6 +59,8 @@ class Table:
     """For each kind of change for which a reader may refuse it, the last version without one."""
     restores: set[int] = field(default_factory=set)
     """The versions that show a changed row as a delete and an insert."""
+    erasures: set[int] = field(default_factory=set)
+    """The empty versions with which erasures have ended. The feed has them, although the version before is gone."""
 
     def expect(self, change: str) -> None:
         self.changes.setdefault(change, max(self.versions))

@@ -3,6 +3,7 @@
 import itertools
 import json
 import re
+import shutil
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -69,6 +70,7 @@ class Steps:
             others += [self.merge_events, self.append_folders, self.commit_lost_file]
             others += [self.overwrite_partitions, self.replace_where]
             others += [self.merge_in_python, self.update_in_python, self.delete_in_python, self.overwrite_in_python]
+            others += [self.erase]
             self.deck = [*rows, *rows, *columns, self.widen_column, *table, self.recover, self.checkpoint, *others]
             self.deck += [self.age] if self.ages else []
             self.random.shuffle(self.deck)
@@ -212,6 +214,27 @@ class Steps:
             self._run("delete", "--where", where.sql("duckdb"))
         self._note_rows(row for row in self.table.newest.rows if not where.holds(row))
 
+    def erase(self) -> None:
+        """It is refused while there is a tag, and then ends all earlier versions."""
+        where = self._some_rows()
+        erase = partial(self._run, "erase", "--where", where.sql("duckdb"))
+        while self.table.tags:
+            name, _ = self.table.tags.popitem()
+            try:
+                erase()
+            except FailedError as error:
+                if name not in str(error):
+                    raise
+            else:
+                raise FailedError(f"An erasure was not refused for the tag {name}")
+            self._keep_rows("tag", name, "--drop")
+        shutil.rmtree(Path(self.site.describe(self.table.name)["location"], "_delta_log"), ignore_errors=True)
+        erase()
+        newest = self.table.newest
+        self.table.versions, self.written = {}, None
+        self._note(replace(newest, rows=tuple(row for row in newest.rows if not where.holds(row))))
+        self.table.erasures.update(self.table.versions)
+
     def merge_in_python(self) -> None:
         """One of its matches is deleted, and one left alone."""
         rows = {row[ID.serial]: row for row in self.table.newest.rows}
@@ -338,7 +361,7 @@ class Steps:
         self._note(self.table.newest)
 
     def back_up(self) -> None:
-        self._run("backup", f"--to={self.site.folder / 'backups'}")
+        self._run("backup", f"--to={self.site.folder / 'backups'}", *self.random.choice([[], ["--drop-earlier"]]))
         self.backup = self.table.name, self.table.newest, self.keys
 
     def recover(self) -> None:
