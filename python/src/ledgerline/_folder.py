@@ -1,5 +1,6 @@
 """A folder of data files: a directory, or a prefix on S3."""
 
+import io
 import os
 import secrets
 import threading
@@ -15,6 +16,7 @@ from .errors import BadRequestError, BusyError, ForbiddenError, LedgerlineError,
 
 _ATTEMPTS = 3
 _MARK_BYTES = 16
+_MOST_FOLDER_RACES = 100
 _S3_CLIENTS = 4
 """Each has 25 connections."""
 _IN_PARTS_FROM_BYTES = 5 << 20
@@ -90,6 +92,20 @@ class _LocalFile:
         return found
 
 
+def _create_in(folders: list[Path], path: Path) -> io.BufferedWriter:
+    """Another process may remove one of the folders, being empty, between its making and the file's."""
+    races = 0
+    while True:
+        try:
+            for folder in folders:
+                folder.mkdir(exist_ok=True)
+            return path.open("xb")
+        except FileNotFoundError:
+            races += 1
+            if races == _MOST_FOLDER_RACES:
+                raise
+
+
 class _Directory:
     def __init__(self, root: Path) -> None:
         self._root = root
@@ -100,12 +116,10 @@ class _Directory:
     def create(self, path: str, content: bytes) -> None:
         # From the table's folder down, which is never made anew here.
         folders = [self._root / each for each in reversed(Path(path).parents)]
-        for folder in folders[1:]:
-            folder.mkdir(exist_ok=True)
         # Coordinators know this prefix, and remove what a dead writer leaves.
         temporary = folders[-1] / f".ledgerline-tmp-{secrets.token_hex(8)}"
         try:
-            with temporary.open("xb") as file:
+            with _create_in(folders[1:], temporary) as file:
                 file.write(content)
                 file.flush()
                 os.fsync(file.fileno())

@@ -490,6 +490,7 @@ public final class Table {
     public Erasure erasure(MemberCaches caches, Duration patience) {
         Served on = resolver.resolvedOnce();
         return new Erasure(
+                on.shared().root(),
                 on.table(),
                 on.shared().router(),
                 on.shared().recovery(),

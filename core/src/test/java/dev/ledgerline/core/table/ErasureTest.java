@@ -30,9 +30,13 @@ import dev.ledgerline.core.write.commit.Erasures;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -352,5 +356,32 @@ class ErasureTest {
             assertThat(traces(old)).isEmpty();
             assertThat(process.table().log().current().features().readers()).contains("erasures");
         }
+    }
+
+    @Test
+    void theFolderOfAnEarlierTableIsNamed() {
+        node.append(1);
+        node.table().drop();
+        node.ledger.create(TableFixture.NAME, Cluster.DEFINITION);
+
+        assertThat(erase(node).outOfReach())
+                .filteredOn(place -> place.startsWith("The folder"))
+                .singleElement()
+                .asString()
+                .contains("/t,");
+    }
+
+    @Test
+    void aLargeCommitIsRefusedForOneConcealedPathAnywhereInIt() {
+        plant();
+        erase(node);
+        Map<String, Long> adds = new TreeMap<>();
+        IntStream.range(0, 9000).forEach(i -> adds.put("a" + i, 1L));
+        adds.put(secret("live"), 1L);
+
+        assertThatThrownBy(() -> node.send(new Edit(adds, Set.of()), CommitOptions.NONE))
+                .hasMessageContainingAll(secret("live"), "vacuum has deleted");
+        adds.remove(secret("live"));
+        node.send(new Edit(adds, Set.of()), CommitOptions.NONE);
     }
 }

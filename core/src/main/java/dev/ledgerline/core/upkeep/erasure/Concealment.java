@@ -16,10 +16,8 @@ import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.RunWriter;
 import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
-import dev.ledgerline.core.run.merge.KeyMerge;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.upkeep.vacuum.DeadFiles;
 import dev.ledgerline.core.write.commit.ClaimCopies;
 import dev.ledgerline.core.write.commit.ConcealedPaths;
@@ -82,18 +80,11 @@ record Concealment(TableLog table, Router router) {
         try (Spill spill = storage.resources().disk().newSpill();
                 DeadFiles deadFiles = new DeadFiles(storage)) {
             Runs scratch = new Runs(spill, storage.resources());
-            try (ChangeBuilder sorter = new ChangeBuilder(state.definition(), scratch, 0, storage.resources())) {
-                // A lasting claim from format 1 may hold paths that a later table uses.
-                List<MaskedRun> runs = areLasting && !plain.isEmpty()
-                        ? List.of(deadFiles.unknownAmong(plain, state))
-                        : storage.openWhole(plain);
-                for (KeyMerge paths = new KeyMerge(runs, 1 << 16); paths.advance(); ) {
-                    if (!paths.sameAsPrevious()) {
-                        sorter.remove(ConcealedPaths.hashOf(paths.cursor().path()));
-                    }
-                }
-                sorter.finish().removes().forEach(run -> hashes.add(MaskedRun.whole(scratch.open(run))));
-            }
+            // A lasting claim from format 1 may hold paths that a later table uses.
+            List<MaskedRun> paths = areLasting && !plain.isEmpty()
+                    ? List.of(deadFiles.unknownAmong(plain, state))
+                    : storage.openWhole(plain);
+            ConcealedPaths.hashesOf(paths, scratch).forEach(run -> hashes.add(MaskedRun.whole(scratch.open(run))));
             return hashes.isEmpty() ? null : storage.merge(hashes, state.slot(), Cores.Priority.BULK);
         }
     }

@@ -4,10 +4,12 @@ import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +41,8 @@ public record Debris(List<Path> files, List<Path> folders) {
             if (isEmpty) {
                 folders.add(folder);
             }
-        } catch (NoSuchFileException removedMeanwhile) {
-            // It holds nothing.
+        } catch (NoSuchFileException | NotDirectoryException | AccessDeniedException goneOrAStrangers) {
+            // It holds nothing of a writer's.
         } catch (IOException failure) {
             throw StoreException.failed("list", folder.toString(), failure);
         }

@@ -16,6 +16,7 @@ import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.upkeep.cleanup.EarlyCleanup;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
 import dev.ledgerline.core.upkeep.vacuum.Uncommitted;
@@ -53,6 +54,7 @@ public final class Erasure {
 
     private static final int MOST_ATTEMPTS = 8;
 
+    private final Store root;
     private final TableLog table;
     private final Router router;
     private final Recovery recovery;
@@ -65,6 +67,7 @@ public final class Erasure {
 
     /** Given an author, {@code commitNothing} makes a version without actions. */
     public Erasure(
+            Store root,
             TableLog table,
             Router router,
             Recovery recovery,
@@ -72,7 +75,7 @@ public final class Erasure {
             MemberCaches caches,
             Duration patience,
             Consumer<@Nullable String> commitNothing) {
-        this.commitNothing = commitNothing;
+        this.root = root;
         this.table = table;
         this.router = router;
         this.recovery = recovery;
@@ -81,6 +84,7 @@ public final class Erasure {
         this.uncommitted = new Uncommitted(table, router);
         this.platform = table.storage().platform();
         this.patience = patience;
+        this.commitNothing = commitNothing;
     }
 
     /** Refuses an erasure that could not end, before any row is deleted. Abandons the merges that killed ones have left open. */
@@ -177,7 +181,7 @@ public final class Erasure {
         // Work that had read a run before it went may have stored an index of it since, or borrowed it from a peer.
         List<String> silent = caches.drop(table, cleanSlot);
         recovery.around(cleanup::run);
-        return new ErasureReport(table.current().oldestVersion(), OutOfReach.of(table, silent));
+        return new ErasureReport(table.current().oldestVersion(), OutOfReach.of(root, table, silent));
     }
 
     private long erasedVersion() {

@@ -1,31 +1,31 @@
 package dev.ledgerline.core.upkeep.erasure;
 
 import dev.ledgerline.core.catalog.CatalogRecord;
+import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Names the places outside a table that may hold its rows. */
 final class OutOfReach {
     private OutOfReach() {}
 
     /** @param silent the coordinators that did not answer */
-    static List<String> of(TableLog table, List<String> silent) {
+    static List<String> of(Store root, TableLog table, List<String> silent) {
         List<String> places = new ArrayList<>();
         places.add(
                 "Backups, exports and copies of the store. `ledgerline backup %s --to STORE --drop-earlier` replaces the earlier backups."
                         .formatted(table.name()));
-        String root = table.current().definition().root();
-        if (root != null) {
-            places.add("The import's source, " + root + ", which Ledgerline never changes.");
+        String source = table.current().definition().root();
+        if (source != null) {
+            places.add("The import's source, " + source + ", which Ledgerline never changes.");
         }
-        CatalogRecord record = table.binding().record();
-        if (record != null) {
-            record.formerLocations().stream()
-                    .filter(folder -> !folder.equals(table.binding().placement().location()))
-                    .forEach(folder -> places.add(
-                            "The store's folder " + folder + ", in which an earlier table of this name lay."));
-        }
+        otherFolders(root, table)
+                .forEach(folder ->
+                        places.add("The folder %s/%s, of an earlier table of this name or of an unfinished recovery."
+                                .formatted(root.location(), folder)));
         if (table.dataFiles().keepsVersions()) {
             places.add(
                     "The bucket's old versions of objects that other programs have deleted or overwritten, and its replicas.");
@@ -35,5 +35,15 @@ final class OutOfReach {
                         "The local directory of the coordinator at " + address
                                 + ", which did not answer. It clears that when it next opens the table. If it is gone for good, empty the directory."));
         return places;
+    }
+
+    private static Stream<String> otherFolders(Store root, TableLog table) {
+        Placement own = table.binding().placement();
+        CatalogRecord record = table.binding().record();
+        List<String> former = record == null ? List.of() : record.formerLocations();
+        List<String> names = List.of(table.name(), own.firstName());
+        return root.folders("").stream()
+                .filter(folder -> !folder.equals(own.location()))
+                .filter(folder -> former.contains(folder) || names.contains(new Placement(folder, "").firstName()));
     }
 }

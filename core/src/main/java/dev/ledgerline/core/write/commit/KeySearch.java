@@ -59,7 +59,7 @@ public final class KeySearch {
         this.lasting = lastingKey == null ? null : batchOf(lastingKeys);
     }
 
-    static KeyBatch batchOf(List<String> keys) {
+    private static KeyBatch batchOf(List<String> keys) {
         KeyBatch batch = new KeyBatch(keys.size());
         for (String key : keys) {
             batch.add(key.getBytes(StandardCharsets.US_ASCII), 0, key.length());
@@ -68,9 +68,12 @@ public final class KeySearch {
     }
 
     public static String hash(String text) {
+        return HexFormat.of().formatHex(newDigest().digest(text.getBytes(StandardCharsets.UTF_8)), 0, KEY_BYTES);
+    }
+
+    static MessageDigest newDigest() {
         try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
-            return HexFormat.of().formatHex(digest, 0, KEY_BYTES);
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }

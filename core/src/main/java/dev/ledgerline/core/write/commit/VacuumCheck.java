@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -71,7 +72,7 @@ final class VacuumCheck {
         }
         List<Claim> held = held(state);
         // Before any refusal, since a large commit is not decided until it is prepared.
-        ask(unasked(state, held));
+        ask(unasked(state, held), refusing(state, held));
         concealed.search(refusing(state, held));
         for (Claim tombstone : held) {
             if (meets(List.of(tombstone))) {
@@ -179,11 +180,11 @@ final class VacuumCheck {
                 .toList();
     }
 
-    private void ask(List<Claim> tombstones) {
+    private void ask(List<Claim> tombstones, List<Claim> refusing) {
         if (tombstones.isEmpty()) {
             return;
         }
-        search(tombstones);
+        search(tombstones, refusing);
         tombstones.forEach(tombstone -> asked.add(tombstone.ref().id()));
     }
 
@@ -191,9 +192,12 @@ final class VacuumCheck {
         return RoaringBitmap.bitmapOfRange(0, run.rows());
     }
 
-    private void search(List<Claim> tombstones) {
+    /** The concealed claims that are {@code refusing} share the tombstones' pass over the paths. */
+    private void search(List<Claim> tombstones, List<Claim> refusing) {
         Storage storage = table.storage();
         try {
+            concealed.search(
+                    Stream.concat(tombstones.stream(), refusing.stream()).toList());
             if (adds.meets(plainRefs(tombstones))) {
                 PathSet deleted = new PathSet(
                         storage,
