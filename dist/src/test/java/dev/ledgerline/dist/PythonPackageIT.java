@@ -64,7 +64,7 @@ class PythonPackageIT {
         for (String tests : List.of(
                 "test_table",
                 "test_keys test_members test_scan",
-                "test_vectors test_changed_rows",
+                "test_vectors test_changed_rows test_folder",
                 "test_changes",
                 "test_workers test_client",
                 "test_crc32c test_stores.DirectoryTest",
