@@ -78,8 +78,11 @@ public final class Backup {
 
     /** Takes the folder for this name's backups as {@code target}. */
     public Backup(Store target, Copier copier, Options options) {
-        BackupFolder all = new BackupFolder(target, copier.resources());
-        this.folder = all.in(options.dropsEarlier() ? all.freshGeneration() : all.newestGeneration());
+        this(new BackupFolder(target, copier.resources()).inNewestGeneration(), copier, options);
+    }
+
+    private Backup(BackupFolder folder, Copier copier, Options options) {
+        this.folder = folder;
         this.copier = copier;
         this.resources = copier.resources();
         this.options = options;
@@ -90,9 +93,7 @@ public final class Backup {
     public Result run(PinInfo pin, Runnable requirePin) {
         Result result = attempt(pin, requirePin);
         requireNoProblems(result);
-        return options.dropsEarlier()
-                ? new Result(result.number(), result.copy(), folder.dropEarlier(result.number()))
-                : result;
+        return result;
     }
 
     private synchronized void report(String problem) {
@@ -124,8 +125,7 @@ public final class Backup {
             TableImage image = log.imageAt(pin.version());
             DataFolders data = new DataFolders(table, image.definition(), copier);
             requireApart(data);
-            Manifest newest = requireUndropped();
-            Manifest last = newest != null && newest.generation() == folder.generation() ? newest : null;
+            Manifest last = requireUndropped();
             copyRuns(
                     image,
                     log.storage(),
@@ -136,6 +136,10 @@ public final class Backup {
                     copyFiles(image, data, new EntriesSince(last, folder.storage(), image, log), requirePin);
             Manifest manifest =
                     new Manifest(image, index, tally.reportOn(image).missingFiles(), false, folder.generation());
+            if (options.dropsEarlier() && problems == 0) {
+                return new Backup(folder.inFreshGeneration(), copier, options)
+                        .replace(folder, manifest, data, log, requirePin);
+            }
             long number = publish(manifest, log, requirePin);
             if (options.readsBack()) {
                 new EarlierBackups(
@@ -160,6 +164,18 @@ public final class Backup {
             }
             throw e instanceof CorruptException damage ? unreadable(damage) : e;
         }
+    }
+
+    /** Makes a backup of {@code earlier}, which is not published, the first of this generation, and drops the others. */
+    private Result replace(
+            BackupFolder earlier, Manifest unpublished, DataFolders data, StoredLog log, Runnable requirePin) {
+        TableImage image = unpublished.image();
+        copyRuns(image, log.storage(), List.of());
+        List<RunRef> index = new CarryOver(earlier, folder, data, copier, tally).copy(unpublished);
+        tally.leftOut(unpublished.missingFiles());
+        long number = publish(
+                new Manifest(image, index, unpublished.missingFiles(), false, folder.generation()), log, requirePin);
+        return new Result(number, tally.reportOn(image), folder.dropEarlier(number));
     }
 
     private static LedgerlineException unreadable(CorruptException damage) {

@@ -77,15 +77,18 @@ final class BackupFolder {
         return generation;
     }
 
-    /** That of the newest backup. */
-    long newestGeneration() {
+    BackupFolder inNewestGeneration() {
+        return in(newestGeneration());
+    }
+
+    private long newestGeneration() {
         Manifest newest = newestSound();
         return newest == null ? 0 : newest.generation();
     }
 
     /** One that nothing has been written to. What a killed attempt has left may hold rows that were erased since. */
-    long freshGeneration() {
-        return laterGenerations().reduce(newestGeneration(), Math::max) + 1;
+    BackupFolder inFreshGeneration() {
+        return in(laterGenerations().reduce(newestGeneration(), Math::max) + 1);
     }
 
     private LongStream laterGenerations() {

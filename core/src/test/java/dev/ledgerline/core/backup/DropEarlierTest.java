@@ -1,6 +1,7 @@
 package dev.ledgerline.core.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.ErrorCode;
@@ -8,6 +9,7 @@ import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.verify.StoredText;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,5 +104,29 @@ class DropEarlierTest {
                 }
             }
         }
+    }
+
+    @Test
+    void theSoundCopyOfAFileThatHasRottedOrGoneIsKeptAndADamagedCopyIsNot() {
+        Map<String, String> sound = node.contents();
+        site.put("served/t/a", "rows of ?");
+        site.remove("served/t/b");
+        site.put(site.only("backups/t/data/", "/c"), "rows of ?");
+
+        node.backup(DROP);
+
+        assertThat(site.backedUp()).isEqualTo(sound);
+    }
+
+    @Test
+    void nothingIsDroppedIfThatLosesTheLastCopyOfALiveFile() {
+        Map<String, String> sound = node.contents();
+        site.remove("served/t/b");
+        node.table().checkpoint(true);
+
+        assertThatThrownBy(() -> node.backup(new Backup.Options(true, false, true)))
+                .hasMessageContaining("only sound copy");
+
+        assertThat(site.backedUp()).isEqualTo(sound);
     }
 }

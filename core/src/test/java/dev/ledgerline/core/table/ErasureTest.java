@@ -11,12 +11,14 @@ import dev.ledgerline.api.ErasureReport;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.UncommittedFiles;
 import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.LocalFolder;
 import dev.ledgerline.core.staging.WriteNotes;
+import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
@@ -383,5 +385,20 @@ class ErasureTest {
                 .hasMessageContainingAll(secret("live"), "vacuum has deleted");
         adds.remove(secret("live"));
         node.send(new Edit(adds, Set.of()), CommitOptions.NONE);
+    }
+
+    @Test
+    void aSpareThatNoEntryNamesGoes() {
+        try (Cluster imported = new Cluster(Cluster.DEFINITION.withRoot("/delta"))) {
+            Node process = imported.start();
+            process.commit(Edit.add("kept", 1));
+            Store spares = process.table().folder().under(SpareRoot.folderFor("/delta"));
+            Stream.of("kept", secret("stray")).forEach(path -> spares.create(path, ByteBuffer.allocate(1)));
+
+            erase(process);
+
+            assertThat(traces(imported)).isEmpty();
+            assertThat(spares.list("", "", 10)).containsExactly("kept");
+        }
     }
 }

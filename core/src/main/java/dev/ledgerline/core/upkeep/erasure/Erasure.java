@@ -133,10 +133,15 @@ public final class Erasure {
     /** Deletes the files that the command has chosen from the last page, and gives it the next. */
     public UncommittedFiles sift(List<String> discarded, String after) {
         awaitReleaseBefore(erasedVersion());
-        retry("Writers kept committing the files that were to be discarded", () -> {
+        claiming(() -> uncommitted.discard(discarded));
+        return recovery.around(() -> uncommitted.page(after));
+    }
+
+    private void claiming(Runnable work) {
+        retry("Other work kept changing the files that were to be discarded", () -> {
             try {
                 return recovery.around(() -> {
-                    uncommitted.discard(discarded);
+                    work.run();
                     return true;
                 });
             } catch (LedgerlineException e) {
@@ -146,13 +151,13 @@ public final class Erasure {
                 return false;
             }
         });
-        return recovery.around(() -> uncommitted.page(after));
     }
 
     public ErasureReport complete(@Nullable String author) {
         long version = erasedVersion();
         long stagedBeforeMillis = table.clock().latestMillis();
         deleteFiles();
+        claiming(uncommitted::discardStraySpares);
         long stagedNanos = platform.nanoTime();
         List<String> traces = uncommitted.traces();
         Debris debris =

@@ -1,11 +1,15 @@
 package dev.ledgerline.core.upkeep.vacuum;
 
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.UncommittedFiles;
 import dev.ledgerline.core.action.NoteNames;
+import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.log.replay.Listing;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunId;
+import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.staging.WriteNotes;
 import dev.ledgerline.core.store.ListedDates;
@@ -33,13 +37,17 @@ public final class Uncommitted {
     /** With the paths of one more note, they still fit a request. */
     private static final int PATHS_PER_PAGE = 500;
 
+    private static final int SPARES_PER_ROUND = 8000;
+
     private final TableLog table;
+    private final Router router;
     private final Store dataFiles;
     private final Orphans orphans;
     private final WriteNotes notes;
 
     public Uncommitted(TableLog table, Router router) {
         this.table = table;
+        this.router = router;
         this.dataFiles = table.dataFiles();
         this.orphans = new Orphans(table, dataFiles, router);
         this.notes = new WriteNotes(dataFiles, table.storage().platform());
@@ -151,6 +159,43 @@ public final class Uncommitted {
                 delete(orphans.storedAmong(Listing.of(dataFiles, NoteNames.FOLDER + folder + "/")
                         .filter(NoteNames::isNote)
                         .toList()));
+            }
+        }
+    }
+
+    /** Deletes the spares that a killed import has made of files which it never committed. Their paths are claimed for good. */
+    public void discardStraySpares() {
+        String root = table.current().definition().root();
+        if (root == null || !Names.isValid(SpareRoot.folderFor(root))) {
+            return;
+        }
+        String folder = SpareRoot.folderFor(root);
+        for (String after = ""; after != null; ) {
+            List<String> paths = dataFiles.under(folder).list("", after, SPARES_PER_ROUND);
+            discardSpares(
+                    folder, paths.stream().filter(WriteNotes::couldBeCommitted).collect(Collectors.toSet()));
+            after = paths.size() < SPARES_PER_ROUND ? null : paths.get(paths.size() - 1);
+        }
+    }
+
+    private void discardSpares(String folder, Set<String> paths) {
+        if (paths.isEmpty()) {
+            return;
+        }
+        TableState state = table.current();
+        try (DeadFiles deadFiles = new DeadFiles(table.storage())) {
+            MaskedRun stray = deadFiles.unknownAmong(paths, state);
+            if (stray.liveRows() > 0) {
+                RunRef claim = new LastingClaims(table.storage(), router).make(stray, state);
+                delete(
+                        StoredFiles.among(
+                                        orphans.pathsOf(stray),
+                                        dataFiles.under(folder),
+                                        table.storage().resources().cores())
+                                .stream()
+                                .map(spare -> spare.renamed(folder + "/" + spare.name()))
+                                .toList());
+                router.send(new Request.FinishClaim(claim.id()));
             }
         }
     }
