@@ -87,6 +87,8 @@ That capacity is what 400 writers made, with cores to spare, so it flatters the 
 The heir's rehearsal and the closing of connections came later, and **have not been timed**. One run with the rehearsal and a freeze met a host that took 18% of all cores, idle ones included.
 Its coordinators were paused for 8 to 20% of the time from early in the load on, and the generator ran out of files. So a cluster with no processor time to spare probably still stays behind.
 
+**Plans under overload have no valid new figure.** One run on the shared machine answered 229 a second in time, of a capacity of 1,612. But the generator's cores were full, and it sent requests 1.3 s late on average, of the 2 s allowed.
+
 ## What lost
 
 **A larger young generation** (`G1NewSizePercent=18`, and marking from 64% in place of 55). Mixed collections come in rows, with an eden of 25 MB, and I hoped to space them out. The heap ran full instead, for a collection of 271 ms.
