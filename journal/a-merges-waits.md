@@ -88,6 +88,8 @@ The other changes were not timed by themselves.
 - **That the benchmark's workers were the limit.** They need 15 to 20 core-seconds, half for making statistics up and half for the product's own writer. That is 9 s on three cores, and about one on twenty.
   They now upload each run in one request in place of three, and the report says when they were done.
 
+[Bulk threads](bulk-threads.md) came next.
+
 ## Not built
 
 - **One PUT in turn for a result.** There are three rounds: the marks, the result and its witness. None holds a place among the tasks, so only the last result's count, for about 0.1 s.

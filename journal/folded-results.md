@@ -35,7 +35,7 @@ This is the compaction that would have followed, so it adds no work.
 - **Nothing rests on a fold.** It names its inputs, and counts only if they are the commit's. One that is damaged, lost or late is passed over. Results that repeat a path leave an empty fold, and the commit refuses them.
 - **The order of a commit's adds** is that of its entry. No fold replaces a run afterwards.
 - **No new format.** Release 0.4.0 never looks for these objects, and lands the results as they are. Cleanup goes by the merge's slot, which the folded runs carry.
-- **A claim is never taken back.** If its coordinator dies, the commit waits until no fold has come for 10 s, and lands that group's 60 runs.
+- **The commit folds what is left:** a group whose claimant is no longer a member, or that nobody has claimed for 2 s. If no claim or fold comes for 10 s, it lands the rest as they are.
 
 ## What it gave
 
@@ -48,7 +48,17 @@ One run of `1d6369c4`, in the same setting as above. The load generator stalled 
 | The merges' commits | 12 to 26 s, before their other waits were removed | 20 to 26 s |
 
 A fold took about 5 s, and its coordinator's cores were a quarter idle: it fetched, merged, read back and indexed in turn, for the adds and then for the removes.
-Now two groups go at once, each with its removes beside its adds. Only the merging itself takes turns, since it needs most of the memory for maintenance. That has run only at a small size, and is not timed.
 
-While a table is crowded, each result is still indexed and fetched by all, though its fold makes that useless. Leaving it out might save 25 core-seconds in three merges,
-but a group whose fold never comes would then land without indexes.
+## Less work, and no stalls
+
+[The figures](bulk-threads.md#what-it-gave) are of these changes together with others.
+
+| Change | Why |
+| --- | --- |
+| A result that will be folded says so, and nobody indexes or fetches it | By the profile, that was a third of a folded merge's work. The flag is stored, since the crowd may be gone by the commit |
+| A coordinator claims one group at each look, and folds up to three. Among four or more, the sequencer claims none | Groups become whole together, and the first to look would take several while others idle. This has not run on more than three |
+| The merge of runs reads and writes a spill | Only one at a time has the memory. It held that turn through the store's writes, for 0.6 to 1.5 s |
+| Its inputs are copied to that spill | Folds took up to 28 s, ending about 10 s apart. The disks were full, and probably dropped the fetched inputs before their turn, so that they came again block by block. Now they take 3 to 7 s |
+| The members' fetching and folding share one listing | Each listed every open merge's results, together eleven times a second |
+
+The third merger of the [fault check](../verification/check/README.md) has its results folded. One run of 70 s made five folds among a dozen faults, and kept every promise about answers.
