@@ -11,7 +11,7 @@ Every figure here is a single run on a virtual machine of 32 cores, with four fo
 
 | Cause | How it showed | What was done |
 | --- | --- | --- |
-| The merge's calls took the places of the log's | One queued call makes a process thrifty for 3 s, and proofs are then hedged after 75 ms. Two of three coordinators logged it in a run without bulk threads on a starved host, with 55 and 63 other requests' calls in flight. In a run with them none did | The class `BULK` has the background's share of the connections, and its own hedges and fetchers |
+| The merge's calls shared plans' connections and fetchers, and slots' hedges | By reading only. One queued call of the log makes a process thrifty for 3 s, and proofs are then hedged after 75 ms. With the change, none queued during the merges of three runs. Nobody looked without it | The class `BULK` has the background's share of the connections, and its own hedges and fetchers |
 | Threads queued for the cores | Four to nine on four cores | Lower priority, below |
 | Pauses of the collector | 7 to 14 ms, two or three times a second. Those of 20 to 56 ms came in the seconds when the workers began. A task allocates about 20 MB | Only the marking that new classes set off is gone. Halving the allocation would spare about three pauses a merge |
 | **The benchmark's store** | With 40 columns, the slow plans lie in the seconds in which the workers upload 1.1 GB, and MinIO's own p99 is then 13 to 20 ms over the whole run. In the second with most results, 91 and 126 in two runs, plans' p99 was 64 and 68 | The workers now write at a lower priority. MinIO still serves both |
@@ -71,6 +71,6 @@ Each row also has others' work on commits, compaction and the store's client.
 
 - **With 40 columns, both merges miss their targets**, of 6 and 4 s. On a directory the cores are 90% busy: a result takes about 35 ms, of which checking its statistics is half and indexing a third. The compiler takes 0.4 to 0.7 of each coordinator's cores during a first merge, in spite of the rehearsal.
 - **Plans on a directory are no quicker during a merge.** The slowest spend their time on a thread. Pauses and the compiler are the suspects, and were not told apart.
-- **The plan waits 0.2 to 0.4 s for the store**, down from 0.6, since all sections are now surveyed in one wave.
+- **The plan waits 0.2 to 0.4 s for the store.** It was 0.4 to 0.7, partly on larger tables. All sections are now surveyed in one wave, whose own gain is within the noise.
 - **A merge's commit holds other commits up for about 0.1 s**, since it must open a slot with all earlier ones confirmed.
 - **A result still takes three rounds of writes.** Its marks could go beside its fetch, for 80 ms, but a handle that is then refused would have used its runs up.
