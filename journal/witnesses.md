@@ -16,7 +16,7 @@ Pause every coordinator with its clocks, let a command commit, and wake them. Th
 | When do they look? | While they are asked | Four times a second for ever, for each table's check too |
 | How long does a stranger wait? | 1 s for looks that last 0.75 | 1.5 s, during which the table takes no commit |
 
-**A command would never have got a busy table.** The sequencer learns of the record at once, needs no wait, and wrote the next fence after the usual second. It now leaves a tenure with witnesses two.
+**A command that is far from the store lost a busy table again.** The sequencer learns of the record at once, needs no wait, and wrote the next fence after the usual second. It now leaves a tenure with witnesses two.
 The plan had the sequencer resign, so that the command could stop waiting. That is another write and a poll, for a rare case.
 
 **A term that ends itself leaves no record,** so no witness knows. From the moment that it sends a resignation, a seal or an heir's fence, its reads ask the store.

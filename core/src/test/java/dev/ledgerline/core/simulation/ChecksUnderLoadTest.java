@@ -69,7 +69,7 @@ class ChecksUnderLoadTest {
         assertThat(result.readP99()).as("%s", result).isLessThanOrEqualTo(5);
     }
 
-    /** The sequencer learns of the record at once, and would be the quicker to write the next fence. */
+    /** The sequencer learns of the record at once, and is nearer to the store, so it would be first with the next fence. */
     @Test
     void aCommandThatWaitsForWitnessesGetsABusyTableAtItsFirstTry() {
         try (Bench bench = new Bench(1, true, ChecksUnderLoadTest::latency)) {
@@ -79,14 +79,18 @@ class ChecksUnderLoadTest {
                 Table table = node.ledger.create(TableFixture.NAME, TableFixture.FILES_OPTIONAL);
                 commit(node, "first");
                 table.describe(At.newest());
-                node.start(() -> IntStream.range(0, 30).forEach(i -> commit(node, "file-" + i)));
+                node.start(() -> IntStream.range(0, 200).forEach(i -> commit(node, "file-" + i)));
                 node.sleep(Duration.ofMillis(500));
                 Bench.Node command = bench.start("");
+                command.store.onEveryStep(step -> command.sleep(latency(step).multipliedBy(7)));
                 List<StoreStep> steps = command.store.recordSteps();
+                Table wanted = command.ledger.table(TableFixture.NAME);
 
-                assertThat(commit(command, "by a command")).isGreaterThan(Duration.ofSeconds(1));
+                TableFixture.takeOver(wanted);
 
-                assertThat(steps).filteredOn(Kind.CREATE.of(Tenures.FOLDER)).hasSize(1);
+                assertThat(TableFixture.logOf(wanted).leadership().terms()).isOne();
+                assertThat(steps.stream().filter(Kind.CREATE.of(Tenures.FOLDER)).distinct())
+                        .hasSize(1);
             });
         }
     }

@@ -131,8 +131,11 @@ class WitnessesTest {
 
     @Test
     void noReadRestsOnWitnessesWhileOthersAreBeingNamed() {
-        Node newcomer = cluster.startRemote("0");
         cluster.startRemote("c");
+        cluster.meet(sequencer, follower);
+        sequencer.assertCurrent();
+        assertThat(named()).containsExactly("a", "b");
+        Node newcomer = cluster.startRemote("d");
         cluster.meet(sequencer, follower, newcomer);
         List<Long> served = new ArrayList<>();
         newcomer.reachesWitness = peer -> false;

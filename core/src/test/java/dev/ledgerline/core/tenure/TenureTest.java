@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.envelope.Envelope;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.ManualClock;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -78,11 +81,15 @@ class TenureTest {
 
     @Test
     void aLookThatWasUnderWayAtAReleaseVouchesForNothing() {
-        Term term = owner.newTerm();
-        Tenure own = owner.get(term.tenure());
-        store.at(0, Kind.ANSWER.of(Tenures.MIRRORS), own::lookAgainFirst);
+        ManualClock clock = new ManualClock(1);
+        try (TestResources inline = TestResources.create(96 << 20, 1 << 30, clock, Cores.inline())) {
+            Tenure tenure = new Tenures(store, inline.resources()).get(1);
+            store.at(0, Kind.ANSWER.of(Tenures.MIRRORS), tenure::lookAgainFirst);
 
-        assertThat(own.vouchesFor(term.id())).isFalse();
+            assertThat(tenure.vouchesFor(2)).isFalse();
+            clock.advance(Duration.ofMillis(250));
+            assertThat(tenure.vouchesFor(2)).isTrue();
+        }
     }
 
     @Test
