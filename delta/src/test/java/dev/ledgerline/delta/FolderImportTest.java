@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.SpareRoot;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.ForwardingStore;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -174,7 +176,7 @@ class FolderImportTest {
         Store source = all.under("lake");
         source.create("part-0.parquet", bytesIn("a"));
         try (Workspace own = new Workspace(folder, all.under("store"))) {
-            own.importFrom(own.folder(source));
+            own.importWithoutCopies(own.folder(source));
             assertThat(own.files().get("part-0.parquet").path("root").asText()).isEqualTo(source.location());
 
             if (onS3) {
@@ -227,6 +229,28 @@ class FolderImportTest {
         assertThat(copies).hasValue(3);
         Store spares = store.under(Workspace.TABLE).under(SpareRoot.folderFor(remote.location()));
         assertThat(spares.read("changed.parquet")).isEqualTo(bytesIn("b").array());
+    }
+
+    @Test
+    void theSpareThatAKilledImportMadeOfAFileWhichHasGoneIsVacuumed() throws IOException {
+        write("a", "SELECT 1 AS id");
+        importLake();
+        Path stray = workspace
+                .tableFolder()
+                .resolve(SpareRoot.folderFor(lake.toString()))
+                .resolve("gone.parquet");
+        Files.write(stray, bytesIn("a").array());
+
+        assertThat(importLake().liveFiles()).isOne();
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).alter(new TableChange(null, Duration.ZERO)));
+        for (long end = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+                Files.exists(stray) && System.nanoTime() < end; ) {
+            workspace.withLedger(
+                    ledger -> ledger.table(Workspace.TABLE).vacuum().run(false, path -> {}));
+        }
+
+        assertThat(stray).doesNotExist();
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
     }
 
     @Test

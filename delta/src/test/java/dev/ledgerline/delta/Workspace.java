@@ -95,6 +95,10 @@ final class Workspace implements AutoCloseable {
         });
     }
 
+    FileImport.Result importWithoutCopies(FileSource source) {
+        return FileImport.run(source, false, store, TABLE, test.resources(), (phase, files) -> count -> {});
+    }
+
     ParquetFolder folder(Store root, String... skipped) {
         return new ParquetFolder(root, List.of(skipped), test.resources().memory());
     }

@@ -12,8 +12,12 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.backup.Mirror;
+import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.disk.ForeignFiles;
 import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.Spill;
+import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
@@ -61,6 +65,9 @@ public final class FileImport {
     private HeldFiles removed = held;
     private String heldTableId = "";
     private long copies;
+
+    /** Without them, a read would take a later file of such a name for the table's, and not fail. */
+    private volatile boolean needsCopies;
 
     /** Hears how the work gets on. Thread-safe. */
     public interface Phases {
@@ -225,16 +232,21 @@ public final class FileImport {
         }
         FileSource.Described described = source.describe(file, footer);
         if (footer.rows() > 0) {
+            if (mayBeWrittenAgain(file)) {
+                needsCopies = true;
+            }
             survey.add(new Survey.Found(file, described.statistics().toJson(), described.shape()));
             filesWithoutBounds.addAndGet(footer.layout().origin().hasReliableStatistics() ? 0 : 1);
         }
     }
 
     private Result commit(Table table, long readVersion, TableDefinition definition, List<Field> newColumns) {
-        Spares spares = new Spares(root, table, mayCopy, resources);
+        Spares spares = new Spares(root, table, mayCopy || needsCopies, resources);
         Change change;
         try (spares;
+                Spill spill = resources.disk().newSpill();
                 ChangeBuilder builder = table.newChange(ActionSchema.of(definition))) {
+            HeldFiles strays = straySpares(table, definition, new Runs(spill, resources));
             spares.keepEarlier();
             spares.begin();
             LongConsumer done = phases.begin("Securing files", survey.count());
@@ -242,15 +254,18 @@ public final class FileImport {
             FileCopy copier =
                     new FileCopy(source, table.folder(), tableId, definition, new Workers(resources).bytesEach() / 2);
             survey.forEachBatch(BATCH_FILES, batch -> {
-                Set<String> taken = takenAmong(batch);
+                Set<String> taken = takenAmong(pathsOf(batch));
                 Map<Boolean, List<Survey.Found>> byNeed = batch.stream()
                         .collect(Collectors.partitioningBy(found -> copier.isNeededBy(found)
                                 || taken.contains(found.file().path())));
-                addOriginals(byNeed.getOrDefault(false, List.of()), spares, builder);
+                List<Survey.Found> originals = byNeed.getOrDefault(false, List.of());
+                strays.find(pathsOf(originals)).values().forEach(strays::meet);
+                addOriginals(originals, spares, builder);
                 addCopies(byNeed.getOrDefault(true, List.of()), table, copier, builder);
                 done.accept(batch.size());
             });
             held.forEachUnmet(builder::remove);
+            strays.forEachUnmet(path -> builder.remove(path, false));
             spares.findAbsent().ifPresent(location -> {
                 throw files.changed(location);
             });
@@ -288,9 +303,27 @@ public final class FileImport {
                 spares.isRecorded() || liveFiles == copies);
     }
 
+    /** The spares that a killed import has left. Vacuum and erasure find one only if the log has its path, if only as removed. */
+    private HeldFiles straySpares(Table table, TableDefinition definition, Runs runs) {
+        Store spares = new SpareFolder(table.folder(), root.location()).store();
+        try (ChangeBuilder strays = new ChangeBuilder(definition, runs, 0, resources)) {
+            List<String> page = spares.list("", "", BATCH_FILES);
+            for (; !page.isEmpty(); page = spares.list("", page.get(page.size() - 1), BATCH_FILES)) {
+                Set<String> taken = takenAmong(page);
+                page.stream().filter(path -> !taken.contains(path)).forEach(strays::remove);
+            }
+            return new HeldFiles(strays.finish().removes().stream()
+                    .map(run -> MaskedRun.whole(runs.open(run)))
+                    .toList());
+        }
+    }
+
+    private static List<String> pathsOf(List<Survey.Found> batch) {
+        return batch.stream().map(found -> found.file().path()).toList();
+    }
+
     /** The paths under which some version of the table may have another file, whose spare must stay. */
-    private Set<String> takenAmong(List<Survey.Found> batch) {
-        List<String> paths = batch.stream().map(found -> found.file().path()).toList();
+    private Set<String> takenAmong(List<String> paths) {
         Set<String> taken = new HashSet<>(held.find(paths).keySet());
         taken.addAll(removed.find(paths).keySet());
         return taken;
@@ -315,7 +348,7 @@ public final class FileImport {
             threads.forEach(batch.size(), i -> {
                 File file = batch.get(i).file();
                 ForeignFiles.makeDurableIfNew(root, file.path());
-                spares.keep(datedOf(file), !mayCopy || !mayBeWrittenAgain(file));
+                spares.keep(datedOf(file), !mayBeWrittenAgain(file));
             });
         }
         for (Survey.Found found : batch) {
