@@ -76,7 +76,7 @@ It ingested 180,000 files beside 393 merges and 340 deletes, and the rows of all
 | | Over the hour |
 | --- | --- |
 | Backlog | 800 to 2,000 files, or 16 to 40 s of ingest, with no trend. Packing was done 2 s after the last commit |
-| Stored bytes beyond the live rows | 180 to 830 MiB, with no trend after the first quarter |
+| Stored bytes beyond the live rows | 180 to 890 MiB, with no trend after the first quarter |
 | Memory | 813 to 838 MiB after the first twenty minutes |
 | Commits' p99 | 198 to 287 ms from minute 14 to 52, and up to 535 before and after, while the machine was busiest |
 | Objects, and the log's bytes | **Grew**, by 150 objects and 0.6 MiB a minute. The largest local disk grew by 1.1 MiB a minute |
