@@ -20,7 +20,7 @@ class BusySlotsTest {
     private int acknowledged;
 
     @Test
-    void aBusyTableKeepsUpWithAboutFourSlotsInTheTimeOfAWrite() {
+    void aBusyTableKeepsUpWithAboutThreeSlotsInTheTimeOfAWrite() {
         try (Bench bench = new Bench(1, true, step -> step.kind() == Kind.CREATE ? WRITE : Duration.ZERO)) {
             bench.run(() -> {
                 Bench.Node node = bench.start("sequencer");
@@ -37,7 +37,7 @@ class BusySlotsTest {
                                 .filter(Kind.CREATE.of("/log/"))
                                 .map(StoreStep::name)
                                 .distinct())
-                        .hasSizeBetween(35, 55);
+                        .hasSizeBetween(26, 41);
                 node.sleep(WRITE.multipliedBy(3));
             });
         }
