@@ -123,6 +123,11 @@ class IcebergConnectorIT {
             assertThatThrownBy(() -> cluster.rows("SELECT a, b FROM " + catalog + ".default.swapped"))
                     .hasStackTraceContaining("field-ids-of-another-table");
         }
+
+        store.put("source/a#b.parquet", ByteBuffer.wrap(file));
+        product.runWithInput("{\"add\":{\"path\":\"a#b.parquet\",\"size\":" + file.length + "}}", "commit", "source");
+        assertThatThrownBy(() -> cluster.rows("SELECT a FROM stock.default.source"))
+                .hasStackTraceContaining("cut-the-name-short");
     }
 
     @Test

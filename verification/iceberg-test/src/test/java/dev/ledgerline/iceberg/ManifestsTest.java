@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -13,6 +14,7 @@ import dev.ledgerline.rows.rewrite.RewriteOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -102,6 +104,22 @@ class ManifestsTest extends StockSpark {
         same("SELECT id FROM marked WHERE id BETWEEN 49999 AND 50003");
         assertThat(fromFlink("marked", "id", Map.of())).hasSize(69997).doesNotContain(50002L);
         assertThat(fromSpark("SELECT count(*) FROM `marked@1`")).containsExactly("[100000]");
+    }
+
+    @Test
+    void anErasureTakesTheManifestsAndEndsALag() throws Exception {
+        create("erased", "id");
+        client.table("erased").alter(new TableChange(null, null, Map.of("iceberg.lag", "PT1H")));
+        append("erased", parquet("SELECT id FROM range(0, 5)"));
+        assertThat(same("SELECT id FROM erased")).hasSize(5);
+        List<Path> manifests = filesOf("erased").stream()
+                .filter(file -> file.toString().endsWith(".avro"))
+                .toList();
+
+        rows.erase("erased", "id = 4", RewriteOptions.DEFAULTS, Duration.ofMinutes(2));
+
+        assertThat(manifests).isNotEmpty().noneMatch(Files::exists);
+        assertThat(same("SELECT id FROM erased")).hasSize(4);
     }
 
     @Test
