@@ -2,6 +2,7 @@ package dev.ledgerline.trino;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.command.Product;
 import dev.ledgerline.core.cache.Stores;
@@ -53,9 +54,7 @@ class IcebergConnectorIT {
                         product.coordinator(location, tokens).url() + "/iceberg",
                 "iceberg.rest-catalog.warehouse", "manifests",
                 "iceberg.rest-catalog.security", "OAUTH2",
-                "iceberg.rest-catalog.oauth2.token", READER,
-                "iceberg.remove-orphan-files.min-retention", "0s",
-                "iceberg.expire-snapshots.min-retention", "0s"));
+                "iceberg.rest-catalog.oauth2.token", READER));
         catalog.putAll(Map.of(
                 "fs.s3.enabled", "true",
                 "s3.endpoint", s3.get("AWS_ENDPOINT_URL"),
@@ -130,39 +129,55 @@ class IcebergConnectorIT {
                 .hasStackTraceContaining("cut-the-name-short");
     }
 
+    /** In a directory, since the tests' S3 server fails Trino's removal of orphans whatever the catalog shows. */
     @Test
     void noMaintenanceChangesAnyFile() throws IOException {
-        append("kept", "id\n1\n");
-        append("kept", "id\n2\n");
-        product.output("optimize", "kept");
-        append("kept", "id\n3\n");
-        store.put("kept/not-yet-committed.parquet", ByteBuffer.allocate(1));
-        assertThat(cluster.rows("SELECT sum(id) FROM stock.default.kept")).containsExactly("[6]");
-        List<String> before = store.list("kept/", "", 1000);
-        String execute = "ALTER TABLE stock.default.kept EXECUTE ";
+        cluster.trino.createCatalog(
+                "local",
+                "iceberg",
+                Map.of(
+                        "iceberg.catalog.type", "rest",
+                        "iceberg.rest-catalog.uri", cluster.url + "/iceberg",
+                        "iceberg.rest-catalog.warehouse", "manifests",
+                        "iceberg.remove-orphan-files.min-retention", "0s",
+                        "iceberg.expire-snapshots.min-retention", "0s",
+                        "fs.local.enabled", "true",
+                        "local.location", "/"));
+        Store directory = Stores.open(cluster.product.store());
+        cluster.append("tidy", "{\"id\":1}");
+        cluster.append("tidy", "{\"id\":2}");
+        cluster.product.output("optimize", "tidy");
+        cluster.append("tidy", "{\"id\":3}");
+        directory.put("tidy/not-yet-committed.parquet", ByteBuffer.allocate(1));
+        assertThat(cluster.rows("SELECT sum(id) FROM local.default.tidy")).containsExactly("[6]");
+        List<String> before = directory.list("tidy/", "", 1000);
+        String execute = "ALTER TABLE local.default.tidy EXECUTE ";
 
+        Throwable orphans =
+                catchThrowable(() -> cluster.rows(execute + "remove_orphan_files(retention_threshold => '0s')"));
+        assertThat(directory.list("tidy/", "", 1000)).containsAll(before);
+        assertThat(orphans).hasStackTraceContaining("allows-no-maintenance");
         for (String sql : List.of(
-                execute + "remove_orphan_files(retention_threshold => '0s')",
                 execute + "expire_snapshots(retention_threshold => '0s')",
                 execute + "optimize",
                 execute + "rollback_to_snapshot(999999999999999)",
-                "ANALYZE stock.default.kept",
-                "INSERT INTO stock.default.kept VALUES 4",
-                "DELETE FROM stock.default.kept",
-                "TRUNCATE TABLE stock.default.kept",
-                "CREATE OR REPLACE TABLE stock.default.kept AS SELECT 1 AS id",
-                "DROP TABLE stock.default.kept")) {
+                "ANALYZE local.default.tidy",
+                "INSERT INTO local.default.tidy VALUES 4",
+                "DELETE FROM local.default.tidy",
+                "TRUNCATE TABLE local.default.tidy",
+                "CREATE OR REPLACE TABLE local.default.tidy AS SELECT 1 AS id",
+                "DROP TABLE local.default.tidy")) {
             assertThatThrownBy(() -> cluster.rows(sql), sql)
                     .hasStackTraceContaining("iceberg")
                     .hasMessageNotContaining("mismatched input");
-            assertThat(store.list("kept/", "", 1000))
+            assertThat(directory.list("tidy/", "", 1000))
                     .as(sql)
                     .containsAll(before)
                     .noneMatch(name -> name.endsWith(".parquet") && !before.contains(name));
         }
 
-        assertThat(cluster.rows("SELECT sum(id) FROM stock.default.\"kept~2\"")).containsExactly("[3]");
-        product.output("verify", "kept");
+        assertThat(cluster.rows("SELECT sum(id) FROM local.default.\"tidy~2\"")).containsExactly("[3]");
+        cluster.product.output("verify", "tidy");
     }
 
     private static void append(String table, String csv) throws IOException {
