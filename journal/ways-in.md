@@ -34,3 +34,27 @@ The first version took Delta's terms as they were, and only the manual asked wri
 What is left: a reader that fetches whole files can meet one of the same size that was replaced after its plan, and a linked file can be written into.
 
 The same test found that comparing a stored partition column with its folder by the footer's bounds let other values pass. The check that reads the pages where the footer proves nothing existed already, and is used now.
+
+With `--no-copies` such a file was read in its namesake's place, so that option now counts only if every name has a UUID. And the spare of a file that left the source between a killed run and the next was in no record, where erasure missed it. The next run commits its path as removed.
+
+## Speed on S3
+
+**The limit.** By reading the code: each spare took five requests in turn (HEAD of the original; HEAD and GET of the absent copy; GET; PUT), on 32 threads, in batches that each waited for their slowest. At the distant store's mean of about 33 ms a read and 60 ms a write, that is 170 files a second.
+Now a spare is one `CopyObject`, tied to the listed ETag, and a footer one GET, each on 160 threads. The roofline is 4,800 footers and 2,600 copies a second: 2,600 files for Delta, and 1,700 for a folder. Amazon allows one prefix 5,500 and 3,500.
+
+`verification/peers/src/main/python/imports.py` times it, on files of 40 columns and 100 rows, with MinIO in memory behind the distant profile. The machine was shared, and each row is one run.
+
+| Build | Source | Files | Cores | Seconds | Files a second |
+| --- | --- | --- | --- | --- | --- |
+| Server's copies, one batch at a time | folder | 20,000 | 9 | 52, and 39 | 390, and 510 |
+| The same | Delta | 20,000 | 9 | 29 | 690 |
+| Two batches overlap | folder | 20,000 | shared | 30 | 670 |
+| The same | folder | 100,000 | shared, load over 120 | 275 | 360 |
+| The same | folder | 100,000 | 9, load over 300 on the others | 193 | 520 |
+| The same | Delta | 100,000 | likewise | 103 | 970 |
+| The same | folder | 100,000 | shared, load about 90 | 105 | 950 |
+
+In the last run the passes went at 3,600 footers and 2,400 copies a second, and about 30 s went on starting, making the table and committing. MinIO took 4.5 cores, and the import 2 to 3.
+
+So ten times the earlier rate is shown for the copying pass, and not for a whole import. The earlier build was not timed beside this one, and no change was timed alternately.
+Left to gain: the commit's check of the spares by listings, about 10 s in that run, and a second set of connections for a store that allows more.
