@@ -8,6 +8,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -184,6 +185,54 @@ class EraseTest {
         assertThat(List.of(report.deletedRows(), report.rewrittenFiles())).containsExactly(0L, 2L);
         assertNoTrace();
         assertThat(cluster.select("FROM t ORDER BY id")).isEqualTo(others);
+    }
+
+    /** Its vector is too short for {@code optimize}, and the condition rules its file out. Returns the version. */
+    private long markAsGone() {
+        start(false, List.of(), true);
+        cluster.append("t", "id,email,city\n0," + SECRET + ",Oslo\n" + "1,b,Rome\n".repeat(99));
+        return cluster.rows
+                .update("t", List.of(new Assignment(List.of("city"), "'gone'")), WHERE, RewriteOptions.DEFAULTS)
+                .version();
+    }
+
+    @Test
+    void aRowsEarlierFormGoesThoughItDoesNotMeetTheCondition() {
+        markAsGone();
+
+        cluster.rows.erase("t", "city = 'gone'", RewriteOptions.DEFAULTS, PATIENCE);
+
+        assertNoTrace();
+        assertThat(cluster.select("FROM t")).hasSize(99);
+    }
+
+    @Test
+    void aRestoreCannotBringThatFormBack() throws IOException {
+        long deleted = markAsGone() + 1;
+        AtomicBoolean isRestored = new AtomicBoolean();
+        try (Proxy proxy = new Proxy(cluster, PATIENCE, call -> {
+            if (call.is("POST", ".*/erasure/version")
+                    && table.describe().version() > deleted
+                    && !isRestored.getAndSet(true)) {
+                table.restore(deleted, CommitOptions.NONE);
+            }
+            return call.forward();
+        })) {
+            new Rows(proxy.client).erase("t", "city = 'gone'", RewriteOptions.DEFAULTS, PATIENCE);
+        }
+
+        assertThat(isRestored).isTrue();
+        assertNoTrace();
+    }
+
+    @Test
+    void aMergeThatKeepsThatFormFromBeingDroppedFailsTheErasure() {
+        markAsGone();
+        cluster.rows.delete("t", "city = 'gone'", RewriteOptions.DEFAULTS);
+        table.openMerge(MergeRequest.of(null, 1));
+
+        assertThatThrownBy(() -> cluster.rows.erase("t", "city = 'gone'", RewriteOptions.DEFAULTS, Duration.ZERO))
+                .hasMessageContaining("which has a deletion vector");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.ledgerline.rows.rewrite;
 
+import dev.ledgerline.api.CommitInfo;
+import dev.ledgerline.api.CommitKind;
 import dev.ledgerline.api.ErasureReport;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
@@ -9,6 +11,7 @@ import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.ErasureClient;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.StoredPartitions;
@@ -27,12 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Erase {
     private static final int MOST_ROUNDS = 8;
+    private static final int COMMITS_PER_PAGE = 1000;
+    private static final Duration PURGES_APART = Duration.ofSeconds(1);
 
     private final TableClient table;
     private final TableInfo info;
     private final ErasureClient erasure;
     private final MergeDriver driver;
     private final @Nullable String author;
+    private final Duration patience;
 
     private long deletedRows;
     private long rewrittenFiles;
@@ -54,6 +60,7 @@ public final class Erase {
         erasure = table.erasure(patience);
         driver = new MergeDriver(client, table, info, options);
         author = options.author();
+        this.patience = patience;
         CharPadding.requireRemoved(info.definition());
     }
 
@@ -66,6 +73,7 @@ public final class Erase {
             String condition = rule.selection().scanCondition();
             erasure.prepare();
             deleteUntilClean(new Task.Own(engine, info.definition(), null, rule), condition, work);
+            dropHiddenRows();
             // Vacuum notes a file that was stored anew since its removal, and leaves it to the next step.
             deletedFiles = erasure.deleteFiles();
             erasure.siftUncommitted(paths -> {
@@ -111,6 +119,57 @@ public final class Erase {
         }
         throw LedgerlineException.conflict(
                 "Other writers keep adding rows that meet the condition, so copies of them are left. Stop those, and erase again.",
+                table.describe().version());
+    }
+
+    /**
+     * A vector may hide a row as it was before an update, which the condition need not meet. So every vector that is there
+     * now must go. Packing can no longer copy those rows, but a restore can bring their file back.
+     */
+    private void dropHiddenRows() {
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+            TableInfo before = table.describe();
+            if (!before.definition().mayHaveDeletionVectors()) {
+                return;
+            }
+            purge();
+            if (!mayHaveRestore(before.version(), erasure.giveUpEarlier())) {
+                return;
+            }
+        }
+        throw unfinished("Restores keep bringing back files that have deletion vectors. Stop those");
+    }
+
+    private void purge() {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        Optimize.Purged pass = Optimize.purge(table, path -> true, author);
+        rewrittenFiles += pass.files();
+        for (int round = 1; !pass.contested().isEmpty(); round++) {
+            if (round > 1 && System.nanoTime() - deadlineNanos > 0) {
+                throw unfinished("Other work keeps using %s, which has a deletion vector. Let that end"
+                        .formatted(pass.contested().iterator().next()));
+            }
+            Platform.system().sleep(PURGES_APART);
+            pass = Optimize.purge(table, pass.contested()::contains, author);
+            rewrittenFiles += pass.files();
+        }
+    }
+
+    /** Among the versions above {@code after}, up to {@code last}. Another erasure may have ended some of them. */
+    private boolean mayHaveRestore(long after, long last) {
+        for (long next = last; next > after; ) {
+            List<CommitInfo> page = table.history(next + 1, (int) Math.min(COMMITS_PER_PAGE, next - after));
+            if (page.isEmpty() || page.stream().anyMatch(commit -> commit.kind() == CommitKind.RESTORE)) {
+                return true;
+            }
+            next -= page.size();
+        }
+        return false;
+    }
+
+    private LedgerlineException unfinished(String cause) {
+        return LedgerlineException.conflict(
+                "The rows are deleted, but copies of them may be left. " + cause + ", and erase again.",
                 table.describe().version());
     }
 

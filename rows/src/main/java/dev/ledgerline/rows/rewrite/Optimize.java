@@ -6,14 +6,18 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.UpkeepSettings;
+import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.command.Counts;
 import dev.ledgerline.core.upkeep.pack.PackingPolicy;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Packs all of a table's small files, and those with many deleted rows. Each batch is a commit of its own, so an interrupted run keeps what it has done. */
@@ -27,7 +31,23 @@ public final class Optimize {
 
     private OptimizeReport done = new OptimizeReport(0, 0, 0, 0);
 
-    private Optimize() {}
+    /** Null unless it packs only these files, each of which has a deletion vector. */
+    private final @Nullable Predicate<DataFile> purged;
+
+    private final Set<String> contested = new HashSet<>();
+
+    private Optimize(@Nullable Predicate<DataFile> purged) {
+        this.purged = purged;
+    }
+
+    /** What a {@link #purge} did, and the paths of the files that other work kept from it. */
+    record Purged(long files, Set<String> contested) {}
+
+    /** Rewrites those of the chosen files that have a deletion vector, however short that is. */
+    static Purged purge(TableClient table, Predicate<String> isChosen, @Nullable String author) {
+        Optimize run = new Optimize(file -> file.deletedRows() > 0 && isChosen.test(file.path()));
+        return new Purged(run.packNewest(table, null, null, author).packedFiles(), run.contested);
+    }
 
     /**
      * Packs the files that are small at the newest version.
@@ -40,19 +60,23 @@ public final class Optimize {
         if (targetBytes != null && targetBytes < 1) {
             throw LedgerlineException.badRequest("The target size must be at least one byte.");
         }
+        return new Optimize(null).packNewest(named, where, targetBytes, author);
+    }
+
+    private OptimizeReport packNewest(
+            TableClient named, @Nullable String where, @Nullable Long targetBytes, @Nullable String author) {
         TableInfo read = named.describe();
         TableClient table = named.withId(read.id()).withDeletionVectors().withCharPadding();
-        Optimize run = new Optimize();
         for (int fruitless = 0; ; read = table.describe()) {
-            long packed = run.done.packedFiles();
+            long packed = done.packedFiles();
             try {
-                run.pack(table, read, where, targetBytes, author, fruitless > 0);
-                return run.done;
+                pack(table, read, where, targetBytes, author, fruitless > 0);
+                return done;
             } catch (LedgerlineException e) {
                 // What others have done since that version is no longer known, so the plan is made anew.
                 if (e.code() != ErrorCode.VERSION_EXPIRED
-                        || (run.done.packedFiles() == packed && ++fruitless == MOST_FRUITLESS_PLANS)) {
-                    throw withProgress(e, run.done);
+                        || (done.packedFiles() == packed && ++fruitless == MOST_FRUITLESS_PLANS)) {
+                    throw withProgress(e, done);
                 }
             }
         }
@@ -82,8 +106,15 @@ public final class Optimize {
         PlanRequest request = PlanRequest.where(where).at(At.version(read.version()));
         try (Engine engine = Engine.open();
                 Plan plan = table.plan(
-                        read.definition().writesDeletionVectors() ? request.withStatsColumns(List.of()) : request)) {
-            SmallFiles.forEachBatch(engine, table, plan, read.version(), fileBytes, binBytes, packing::packBatch);
+                        purged == null && read.definition().writesDeletionVectors()
+                                ? request.withStatsColumns(List.of())
+                                : request)) {
+            SmallFiles.forEachBatch(engine, table, chosenIn(plan), read.version(), fileBytes, binBytes, batch -> {
+                Packing.Left left = packing.packBatch(batch);
+                if (purged != null) {
+                    contested.addAll(left.contested());
+                }
+            });
         } finally {
             OptimizeReport more = packing.report();
             done = new OptimizeReport(
@@ -92,6 +123,14 @@ public final class Optimize {
                     done.newFiles() + more.newFiles(),
                     more.contestedFiles());
         }
+    }
+
+    private Iterable<DataFile> chosenIn(Plan plan) {
+        return purged == null
+                ? plan
+                : () -> StreamSupport.stream(plan.spliterator(), false)
+                        .filter(purged)
+                        .iterator();
     }
 
     /** The failure of one batch says that nothing was written, which is not true of the run. */

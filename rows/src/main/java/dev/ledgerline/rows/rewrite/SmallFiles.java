@@ -6,7 +6,6 @@ import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.EntryChecksum;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.parquet.FileStatistics;
 import dev.ledgerline.rows.duck.Engine;
@@ -55,7 +54,7 @@ final class SmallFiles {
     static void forEachBatch(
             Engine engine,
             TableClient table,
-            Plan plan,
+            Iterable<DataFile> plan,
             long version,
             long targetBytes,
             long fullBinBytes,
