@@ -210,7 +210,7 @@ class PyIceberg(IeeeReader):
 
 class PyIcebergByManifests(PyIceberg):
     warehouse = "manifests"
-    refusals = {}
+    refusals = {"folder import": "refused-since-it-lacks-a-partition-column"}
 
     def can_read(self, read: Read) -> bool:
         """Its lists tell the zeros apart, and it converts a number to a file's narrower type."""
@@ -292,6 +292,7 @@ class Polars(DeltaRs):
     orders_zeros = False
     refusals = {
         **dict.fromkeys(["vectors", "rename", "drop", "null partition"], "(?i)variantShredding|column ?mapping"),
+        "iceberg import": "columnMapping",
         "widen": EXPORT_REFUSALS["widen"] + "|SchemaError.*Decimal",
     }
 

@@ -402,6 +402,8 @@ class Steps:
         source = lakes.of_iceberg(*lake, early=11 if keeps_old_names else 1) if is_iceberg else lakes.of_parquet(*lake)
         self._run("import", f"--store={self.site.store}", source)
         self._note_rows(rows)
+        # Iceberg spells a space in a path as a plus, and a folder's files lack their partition column.
+        table.changes["iceberg import" if is_iceberg else "folder import"] = -1
         if keeps_old_names:
             table.changes["rename"] = -1
         return table

@@ -1,14 +1,20 @@
 package dev.ledgerline.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.command.Product;
-import dev.ledgerline.command.Product.Result;
 import dev.ledgerline.command.Product.Service;
+import dev.ledgerline.rows.append.AppendOptions;
+import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,16 +47,22 @@ class EraseCommandTest {
             product.start(product.command("worker")
                     .redirectErrorStream(true)
                     .redirectOutput(folder.resolve("worker.log").toFile()));
-            product.output("append", "t", rows);
+            try (LedgerlineClient writer = LedgerlineClient.builder(second.url())
+                            .token("token-that-may-write")
+                            .connect();
+                    LedgerlineClient admin = LedgerlineClient.builder(first.url())
+                            .token("token-that-may-admin")
+                            .connect()) {
+                new Rows(admin).append("t", List.of(Path.of(rows)), AppendOptions.DEFAULTS);
+                assertThatThrownBy(() -> new Rows(writer).erase("t", WHERE, RewriteOptions.DEFAULTS, Duration.ZERO))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+            }
             product.output("backup", "t", "--to", backups);
             product.environment().put("LEDGERLINE_COORDINATOR", second.url());
 
-            product.environment().put("LEDGERLINE_TOKEN", "token-that-may-write");
-            Result refused = product.run("erase", "t", "--where", WHERE);
             product.environment().put("LEDGERLINE_TOKEN", "token-of-one-team");
             String told = product.output("erase", "t", "--where", WHERE, "--workers-only");
 
-            assertThat(refused.status()).isEqualTo(7);
             assertThat(told).contains("Erased 1 row.", "Backups").doesNotContain(first.url());
             assertThat(Traces.in(store, SECRET)).isEmpty();
             assertThat(Traces.in(backups, SECRET)).isNotEmpty();

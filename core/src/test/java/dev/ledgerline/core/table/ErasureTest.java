@@ -401,4 +401,21 @@ class ErasureTest {
             assertThat(spares.list("", "", 10)).containsExactly("kept");
         }
     }
+
+    @Test
+    void soIsThatOfOneWhichHadAnotherNameBefore() {
+        node.append(1);
+        node.table().renameTo("b", null);
+        node.ledger.table("b").drop();
+        node.ledger.create("b", Cluster.DEFINITION).renameTo("c", null);
+        Erasure erasure = node.ledger.table("c").erasure(node.ledger.caches(), PATIENCE);
+
+        erasure.giveUpEarlier();
+
+        assertThat(erasure.complete(null).outOfReach())
+                .filteredOn(place -> place.startsWith("The folder"))
+                .singleElement()
+                .asString()
+                .contains("/t,");
+    }
 }

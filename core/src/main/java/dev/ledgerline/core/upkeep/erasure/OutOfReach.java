@@ -1,11 +1,16 @@
 package dev.ledgerline.core.upkeep.erasure;
 
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.CatalogRecord;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.Store;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Names the places outside a table that may hold its rows. */
@@ -37,13 +42,28 @@ final class OutOfReach {
         return places;
     }
 
+    /** A table that was replaced may have had other names before, and may have replaced another itself. */
     private static Stream<String> otherFolders(Store root, TableLog table) {
         Placement own = table.binding().placement();
-        CatalogRecord record = table.binding().record();
-        List<String> former = record == null ? List.of() : record.formerLocations();
-        List<String> names = List.of(table.name(), own.firstName());
+        Catalog catalog = new Catalog(root, table.storage().resources());
+        Set<String> names = new HashSet<>();
+        Set<String> former = new HashSet<>();
+        Deque<String> left = new ArrayDeque<>(List.of(table.name(), own.firstName()));
+        while (!left.isEmpty()) {
+            String name = left.pop();
+            CatalogRecord record = names.add(name) ? catalog.peek(name) : null;
+            for (String folder : record == null ? List.<String>of() : record.formerLocations()) {
+                former.add(folder);
+                left.add(firstNameOf(folder));
+            }
+        }
         return root.folders("").stream()
                 .filter(folder -> !folder.equals(own.location()))
-                .filter(folder -> former.contains(folder) || names.contains(new Placement(folder, "").firstName()));
+                .filter(folder -> former.contains(folder)
+                        || List.of(table.name(), own.firstName()).contains(firstNameOf(folder)));
+    }
+
+    private static String firstNameOf(String folder) {
+        return new Placement(folder, "").firstName();
     }
 }
