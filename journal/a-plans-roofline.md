@@ -52,6 +52,31 @@ The mean plan at 60M files has 2,300 files, or 400 KB of JSON. A prototype witho
 No step has a quarter, and the three large ones grow with the reply. Larger writes would need direct buffers that slow clients could hold, for 3%, and were not built.
 What is left to gain is in the form: the prototype's compact Arrow was a fifth as long, and took two thirds of the time.
 
+## At full size on a directory
+
+60M files of 40 columns, 50 s after a warm-up of 60, so the merge weighs six times as much as in the default run. One run each, on twelve cores of a quiet machine whose other twenty ran another benchmark.
+The build is `7367419b` with the [direct calls](direct-calls.md), which a directory does not use. Every answer was right. Times are in milliseconds.
+
+| | Dated | Flat | Hashed | `payments` | Random ids, 20M files of five columns | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| Small plans, worst class, p99 | 17.0 | 17.8 | 24.1 | 16.8 | 15.1 | 15 |
+| …one shipment | 13.8 | 13.6 | 22.3 | 11.8 | 12.9 | 20 with scattered ids |
+| Older version, p99 | 38 | 41 | 63 | 46 | 36 | 50 |
+| Commits, p50; p99 | 3.3; 12.9 | 3.3; 14.4 | 4.2; 22.3 | 3.7; 12.6 | 3.3; 12.0 | 5; 20 |
+| Last hour, first file: p50; p99 | 7.5; 18 | 9.3; 169 | 12.2; 83 | 8.8; 17 | 8.9; 63 | 20 |
+| A day as JSON beside the load, M files a second | 5.7 | 4.2 | 3.9 | 5.3 | 5.0 | 5 |
+| Merge, s | 5.7 | 12.3 | 13.3 | 7.1 | 3.7, of a third the size | 4 |
+
+Outside the merge, the p99 of all small plans in any 5 s was mostly 8 to 13. The slowest 1% spent 7 to 14 ms computing or queueing for a core, and up to 6 sending. Why the first file is late with flat and hashed paths was not looked into.
+
+Alone, with twelve clients and uniform keys, the coordinator answered 2,664 small plans a second as JSON and 2,929 as compact Arrow, with its cores 8 to 9% idle. It took 30 s to get near that.
+At 1.2 ms a plan, the profile of Arrow is flat: searching indexes 30%, encoding 16, unpacking entries 11, sending 11, the proof 5. So **4,000 is not within reach of any one change**.
+Passing a leaf's packed digits straight to the compact form would save about 12% by that profile, for a second way through the encoder, and was not built.
+A `stat` in place of the proof's failing `open` would save 2 to 5%, but Java's reports an unreadable file as absent, and the proof rests on absence.
+
+A whole day came at 7.6M files a second as JSON and 10.4M as Arrow. Each large plan began as cheap work, and so kept a core free for a second, against itself. It no longer does.
+One pair of runs on a busy machine had 7.2M before and 9.4M after for Arrow, but 7.6M and 6.9M for JSON, so the gain is not established.
+
 ## The collector
 
 G1 sets its threshold for marking by the largest young generation that it might need. With 596 MiB that falls below the 240 that the caches hold, so it marked without a break.

@@ -44,3 +44,5 @@ A log of the store's requests and a profile by the clock showed, on a busy machi
 | 0.5 | The plan: index heads, branches and leaves in turn, and cold code |
 
 `bench start-up` also counted a description and a history that it asked for first, which made 5.3 to 5.5 s at 60M files for both builds. It now asks for the plan alone.
+With 10M files and three coordinators on a quiet machine, it then gave 3.3 and 3.5 s for `e4268799`, and 4.3 s for `e6997c08`. Each is the median of three starts; a second run of the older build ran out of its time.
+The target is missed. What is left is mostly the JVM's start and the check of the store, which end after 1.9 to 2.1 s.

@@ -48,3 +48,50 @@ Alone, on other cores, in 5 to 12 GiB: checkpoint 74 s, one hour 1.8 s warm, one
 
 One choice does not: Kernel plans from the checkpoint that it wrote itself. Earlier measurements on a checkpoint that also had typed statistics and partition values gave 11 s for the hour, against 31 s here.
 It is far from the best peer on that row either way.
+
+## The second comparison
+
+`e4268799`, one run each, on four cores each of a quiet machine of 32, where up to five contestants ran at once. Answers were checked as before. Delta Kernel reached its limit of 680 s before its merge had ended.
+
+| 5M files, 40 columns | Ledgerline | Delta Kernel | Iceberg | DuckDB |
+| --- | ---: | ---: | ---: | ---: |
+| 100 commits of 5,000 files, s | 13.4 | 11.3 | 30.0 | |
+| checkpoint after them; full, s | 0.044; 12.1 | 123 | 74.2 | |
+| one hour, opening the table, ms | 764 | 44,448 | 2,564 | 66 |
+| one hour, warm, ms | 7.3 | 39,106 | 672 | 4.0 |
+| one shipment_id: first; warm, ms | 23; 2.1 | 99,092; 96,479 | 12,919; 12,871 | 35; 7.9 |
+| all files, s | 0.112 | 7.2 | 6.8 | 0.086 |
+| commits of 10 files a second | 2,063 | 85 | 25 | |
+| merge, s; its peak RSS, MiB | 9.5; 723 | | 83.9; 22,638 | |
+
+| 60M files, 5 columns | Ledgerline | DuckDB | lead |
+| --- | ---: | ---: | ---: |
+| one hour, opening the table, ms | 798 | 247 | 0.31x |
+| one hour: warm; handed to one caller, ms | 31.4; 16.5 | 26.9; 31.8 | 0.86x; 1.9x |
+| one shipment_id: first; warm, ms | 89; 4.1 | 1,043; 73 | 12x; 18x |
+| all files; handed to one caller, s | 1.26; 2.67 | 0.95; 1.22 | 0.75x; 0.46x |
+
+Nearly all were slower than in the first comparison, the peers too. But the 100 large commits took Ledgerline almost twice as long as then, and Kernel less, so **it now loses that row**. The cause was not looked for.
+The worst ratios are unchanged in kind: opening a table in a cold JVM, and listing everything. The one change for them, that plain Arrow no longer copies each path, is in these figures and was not timed alone.
+
+## Served plans
+
+The main job's small plans from twelve clients, with skewed keys and five columns, after 30 s of warm-up. Each rate is of 8 s. One run each.
+
+| plans a second | PostgreSQL 18, 6M | Ledgerline, 6M | Ledgerline, 60M | Iceberg, 1M |
+| --- | ---: | ---: | ---: | ---: |
+| one shipment_id | 16,422 | 3,698 | 4,549 | 1.16 |
+| a range or prefix | 2,056 | 1,991 | 2,977 | 1.14 |
+| minutes | 5,432 | 2,386 | 1,714 | 1.44 |
+| a day and a column | 9,998 | 3,620 | 3,897 | 5.36 |
+| all four | 4,792 | 3,169 | 2,811 | 1.76 |
+| …beside 50 commits a second | 3,682 | 2,540 | 2,203 | |
+| worst p99 at 50 plans and 50 commits a second, ms | 12.2 | 22.1 | 11.0 | |
+
+The two at 6M ran five minutes apart on the same reserved cores of an overloaded, slower machine, so their ratio is rough. The others ran on the quiet one.
+
+**The target of five times PostgreSQL rested on a less tuned PostgreSQL.** Its earlier 432 to 532 came from indexes that did not cover the plan. With one that covers each kind it won at 6M, most clearly where replies are short:
+it searches one tree, where Ledgerline searches one for each run, proves its state and speaks HTTP. Replies grow with the table, which should favour Ledgerline, but that is a guess.
+**At 60M PostgreSQL has no figure**: building its seven indexes at once filled the disk after eight minutes. The next attempt should build them two at a time, or give the sorts a disk of their own.
+
+Iceberg's handler reads every manifest that the partition does not rule out. It cannot carry the main job's 50 plans a second even at 1M files, so no larger table was tried. A partition by hour would help its plans of minutes.
