@@ -398,6 +398,9 @@ class Steps:
         self.table = table = Table(name, {0: State(columns, ())})
         drawn = [self._row(next(self.ids)) for _ in range(12)]
         rows = [{serial: value if value == value else None for serial, value in row.items()} for row in drawn]
+        if is_iceberg:
+            # PyIceberg spells a space as a plus in a folder's name, for which an export rightly shuts Polars out.
+            rows = [row | {PART.serial: str(row[PART.serial]).replace(" ", "")} for row in rows]
         lake = self.site.folder / f"lake-{name}", columns, rows
         source = lakes.of_iceberg(*lake, early=11 if keeps_old_names else 1) if is_iceberg else lakes.of_parquet(*lake)
         self._run("import", f"--store={self.site.store}", source)
