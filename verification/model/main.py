@@ -51,6 +51,7 @@ def judge_for(site: Site, spark: Shell | None, trino: Shell | None) -> Judge:
         trino.ask(f"""CREATE CATALOG stock USING iceberg WITH (
             "iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = '{site.url}/iceberg',
             "iceberg.rest-catalog.warehouse" = 'manifests', "fs.local.enabled" = 'true', "local.location" = '/',
+            "iceberg.rest-catalog.nested-namespace-enabled" = 'true',
             "iceberg.rest-catalog.http-headers" = 'Ledgerline-Name-Mapping: true')""")
         judge.readers |= {"trino": readers.Trino(trino), "stock-trino": readers.StockTrino(trino)}
     if python := os.environ.get("DELTA_RS_PYTHON"):
