@@ -78,6 +78,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
 - [DuckDB filters a dataset's floats by Arrow's rules](duckdb-filters-floats-by-arrows-rules.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
+- [A late slot lengthens the retention of the version before it](late-slot-lengthens-a-retention.md)
 - [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
 - [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
 - [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.TableLog;
@@ -482,6 +483,22 @@ class SlotCopiesTest {
 
         assertThat(node.version()).isEqualTo(3);
         assertThat(node.files(At.version(2))).isEqualTo(cluster.model.newest());
+    }
+
+    @Test
+    @KnownBug(value = "late-slot-lengthens-a-retention", failsWith = "a read after the retention")
+    void itBeginsOnceTheCopyHasBeenServed() {
+        Node node = cluster.startRemote("a");
+        node.append(2);
+        holdSlotBack(node);
+        assertThat(node.version()).isEqualTo(3);
+
+        cluster.clock.advance(
+                node.table().log().head().peek().definition().retention().plusMinutes(1));
+
+        assertThat(catchThrowable(() -> node.files(At.version(2))))
+                .as("a read after the retention")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
     }
 
     /** Version 3 is in flight for over a second, and only its copy has landed. Returns the slot's name. */
