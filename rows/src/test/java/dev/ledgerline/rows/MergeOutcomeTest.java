@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,22 +68,43 @@ class MergeOutcomeTest {
     @Test
     void vacuumDeletesTheSourceOfAMergeThatStallsBeforeItOpensAndTheMergeStartsAgain() throws IOException {
         options = SHARED;
-        Store folder = cluster.store("t");
         AtomicBoolean vacuumed = new AtomicBoolean();
 
         mergeBehind(call -> {
             if (call.is("POST", ".*/merges") && !vacuumed.get()) {
-                for (String note : folder.list("_staging/write-", "", 10)) {
-                    String aged = note.replaceFirst("write-\\d{15}", "write-000000000000001");
-                    folder.create(aged, ByteBuffer.wrap(Objects.requireNonNull(folder.read(note))));
-                }
-                cluster.client.table("t").vacuum(false, path -> vacuumed.set(path.startsWith("_staging/source-")));
+                vacuumed.set(vacuumTakesTheSource());
             }
             return call.forward();
         });
 
         assertThat(vacuumed).isTrue();
         assertThat(cluster.select("FROM t")).containsExactly("(1, 20)");
+    }
+
+    @Test
+    void ifThatMergeIsAbandonedJustThenNoDamageIsReported() {
+        options = SHARED;
+        AtomicInteger looks = new AtomicInteger();
+
+        assertMergeFails(ErrorCode.NOT_FOUND, call -> {
+            if (call.is("POST", ".*/merges")) {
+                assertThat(vacuumTakesTheSource()).isTrue();
+            }
+            return call.is("GET", ".*/merges/[^/]+") && looks.incrementAndGet() > 1 ? NO_SUCH_MERGE : call.forward();
+        });
+
+        assertThat(cluster.select("FROM t")).containsExactly("(1, 10)");
+    }
+
+    private boolean vacuumTakesTheSource() {
+        Store folder = cluster.store("t");
+        for (String note : folder.list("_staging/write-", "", 10)) {
+            String aged = note.replaceFirst("write-\\d{15}", "write-000000000000001");
+            folder.create(aged, ByteBuffer.wrap(Objects.requireNonNull(folder.read(note))));
+        }
+        AtomicBoolean taken = new AtomicBoolean();
+        cluster.client.table("t").vacuum(false, path -> taken.set(path.startsWith("_staging/source-")));
+        return taken.get();
     }
 
     private void assertMergeFails(ErrorCode code, Proxy.Script script) {

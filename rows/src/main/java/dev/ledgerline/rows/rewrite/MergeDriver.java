@@ -228,20 +228,23 @@ final class MergeDriver {
         try {
             completeTasks(read, opened, work, staging);
         } catch (LedgerlineException e) {
-            throw hasLostSource(opened, work)
-                    ? LedgerlineException.conflict(
+            if (hasLostSource(work)) {
+                if (Sweep.isOpen(table, opened.id())) {
+                    throw LedgerlineException.conflict(
                             "The merge's source was deleted from the table's folder. Nothing was changed.",
-                            read.version())
-                    : e;
+                            read.version());
+                }
+                // If the merge was abandoned, this says so.
+                List<Integer> unused = missingTasks(opened, staging);
+            }
+            throw e;
         }
         return addUp(staging, opened.tasks());
     }
 
     /** Vacuum takes the source of a command that was paused for a day before it had withdrawn its note. */
-    private boolean hasLostSource(MergeInfo opened, Work work) {
-        return work instanceof Work.WithSource bringing
-                && store().size(bringing.source()) < 0
-                && Sweep.isOpen(table, opened.id());
+    private boolean hasLostSource(Work work) {
+        return work instanceof Work.WithSource bringing && store().size(bringing.source()) < 0;
     }
 
     private int countTasks(PlanRequest request) {
