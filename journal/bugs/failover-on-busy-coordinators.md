@@ -159,3 +159,7 @@ One run of that seed followed, beside builds and tests. That pause cost 2.1 s, b
 One took 3.2 s while two were cut off from the store. The others began with a terminated coordinator that took 20 s to come back, and were not traced.
 
 Nothing was tried for the hundred tables. Their test allows four calls to the store for each takeover and commit, which is fewer than the protocol's writes alone.
+
+**With tenures** At `8a353122`, on 20 cores of a machine whose other work was one benchmark on nine others and 45 s of a build, seed 1 had 37 of 1,426 waits over 3 s, the longest with 16.4 s. It kept every other promise.
+A profile of seed 70107 showed why: each coordinator used about 2.3 cores, and was paused by its collector for a fifth of the time. Calls to the store took a third of the processor time and half of the allocation.
+[Those calls are cheaper now](../direct-calls.md). At `012a5511` the check has run only on an overloaded machine, where the longest waits were 18.7 s, and 6.7 with witnesses.
