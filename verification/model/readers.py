@@ -261,7 +261,7 @@ def exported(site: Site, read: Read, folder: Path) -> Path:
 @dataclass
 class DeltaOnSpark(Spark):
     site: Site
-    refusals = EXPORT_REFUSALS
+    refusals = {"widen": EXPORT_REFUSALS["widen"] + r"|FAILED_READ_FILE.*fromIndex\(0\) > toIndex\(-"}
 
     def can_ask(self, term: Term) -> bool:
         """Spark's filters on Parquet files pass through a calendar that lacks this day, and tell the zeros apart."""

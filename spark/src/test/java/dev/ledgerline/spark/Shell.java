@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSession;
 
@@ -37,7 +38,8 @@ public final class Shell {
                             .map(row -> row.get(0))
                             .orElse("");
         } catch (Exception alsoScalasCheckedOnes) {
-            return "failure: " + alsoScalasCheckedOnes.toString().replace('\n', ' ');
+            String cause = ExceptionUtils.getRootCauseMessage(alsoScalasCheckedOnes);
+            return ("failure: " + alsoScalasCheckedOnes + " From " + cause).replace('\n', ' ');
         }
     }
 }
