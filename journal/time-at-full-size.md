@@ -119,3 +119,7 @@ Plans had a p99 of 1.3 s. There was one takeover, and every answer was right. Th
 | --- | --- | --- | --- | --- |
 | killed | 0.9 s | 1.3 s | 0.9 s | 12.2 s |
 | frozen | 1.25 s | 2.1 s | 1.8 s | 16.0 s |
+
+## Later runs
+
+[Bulk threads](bulk-threads.md) and [working a backlog off](working-a-backlog-off.md) took up what the last two sections left. [600M files](ten-times-the-user.md) has the same table for sixteen coordinators.
