@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.ledgerline</groupId>
   <artifactId>ledgerline</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Ledgerline</name>
   <description>A table log and commit planner for tens of millions of files, in fixed memory</description>

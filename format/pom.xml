@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.ledgerline</groupId>
     <artifactId>ledgerline</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>ledgerline-format</artifactId>
   <description>Runs, actions, sorting and envelopes: what readers and writers of stored entries need</description>

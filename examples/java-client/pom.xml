@@ -18,7 +18,7 @@
     <dependency>
       <groupId>dev.ledgerline</groupId>
       <artifactId>ledgerline-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 </project>
