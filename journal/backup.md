@@ -105,3 +105,24 @@ One run each, on 32 cores at a load of 50 to 115 from other work, so these are o
 | 60M empty files in 16 interleaved runs, whose reads and writes a stand-in answers | backup, repeat, recover | a heap of 110 MiB | 164, 32, 103 s | 179 MiB |
 
 Small files go at 2,500 a second into a directory, where each takes two syncs. At that rate a first backup of 60M takes seven hours. Syncing each folder once for a batch is the next thing to try.
+
+## The rules in full
+
+It copies the newest version: the definition, entries, epochs, idempotency keys and data files, imported ones too. Commits and vacuum go on meanwhile, since the
+command **pins** that version. If it stands still for a minute, the pin lapses and the backup fails.
+
+- A repeat copies only what is new, also after a kill. Two at once do no harm.
+- Each backup gets the next number in its folder. Earlier ones stay, until `--drop-earlier` frees their room or follows an [erasure](../docs/erasure.md).
+  That copies the whole new backup into a folder of its own, also after a kill, and only then deletes them. It is refused if they may have the only sound copy of a live file. A backup or a recovery that is using them fails, and can be run again.
+- A repeat looks for a sample of the earlier copies. `--check` reads all that any backup needs, and replaces what is damaged. If the table no longer has such a file, it backs up, and then fails and names the damaged backups.
+  It also reads the table's files. One that has been overwritten is copied again, and named likewise.
+- A file that differs from its copy, but was neither committed nor written since, never replaces that copy. The backup keeps the copy and warns, or takes the file for damaged.
+- A missing or damaged data file ends the backup with `corrupt`. `--allow-missing` backs up such entries without their files, and a synthetic table needs it. A file behind a symbolic link is refused.
+
+These cases get `conflict`, since they would drop rows that you did not ask to drop:
+
+- **The source is the served table, and it takes a commit meanwhile.** Stop its writers, and run the command again.
+- **The table has had commits since a recovery that this may repeat:** one from the same copy, or one whose command was killed. If you mean to give them up, pass `--discard`.
+- **The table takes Iceberg's appends**, so Kafka Connect might drop its next batch. Stop any sink and pass `--discard`. Then set its offsets back to the last records that the new table has.
+
+A recovered table's version is at least two above the highest that could be found. A commit whose `schemaVersion` may have had other columns, as any lost version may, gets `conflict`.

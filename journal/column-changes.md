@@ -45,3 +45,24 @@ So readers overlay the two streams, and no run is rewritten.
 - A footer's `float` bound was spelled as a float even for a `double` column, which hid that value. A writer from before a widening would have met this.
 
 Partition columns are refused: each run holds their names and values as text, which plans send as it is.
+
+## Writers that began before a change
+
+| A writer that began before the change | |
+| --- | --- |
+| `append`, Python, Spark's `INSERT` and streaming writes | lands, in the columns that it meant |
+| a merge, update, delete, overwrite or packing; any commit with a `readVersion` | gets `conflict` |
+| one of Iceberg's | lands unless it has a dropped column. New ones are refused while any physical name differs |
+| your own program | lands in the columns of the `schemaVersion` that its commit states, or gets `conflict` if those have expired |
+
+Adds that state no `schemaVersion` fare like this.
+
+| The table has | Such adds |
+| --- | --- |
+| reused a name, or renamed a nested field | are refused |
+| renamed a column | land. Readers refuse a file that has the column under its new name |
+| widened a `float` | land, with bounds that cover both the `float` and the `double` that their text may mean |
+
+Through the Iceberg catalog, a name that has meant two columns prunes no files, unless a Java client names its snapshot, as Spark does.
+
+A struct must keep one of the fields that it began with.

@@ -47,3 +47,14 @@ One file of 4M rows and 144 MB in a directory. `merge` of 500 random rows, alter
 The time did not fall. The command still checks and reads the whole file, and the noise exceeds any difference. Delta on Spark was not timed beside it.
 
 **Tests** `DeletionVectorModelTest`, `DeletionVectorsTest` in `rows` and in `spark`, `DeletionVectorsIT`, `test_vectors.py`.
+
+## The rules for writers
+
+`merge`, `update`, `delete` and Spark's statements then write vectors. They still rewrite a file if over half of its rows are deleted, if it has no `numRecords`,
+or if its vector would pass 64 KiB, which is about 32,000 scattered rows. `optimize` rewrites files that have lost a twentieth of their rows.
+Automatic upkeep does that only for small files. Until then, deleted values stay in the store, unless you [erase](../docs/erasure.md) them. A large file loses its [keys](../docs/keys.md#files-without-keys) when it gets a vector, until a worker has read them again.
+
+Changes of different rows of one file both commit. They conflict if one rewrites the file or adds a file that may match the other's condition.
+So does a merge that can insert but leaves a match unchanged, and a Spark statement that rests on another read of its target. The commands then start again.
+
+Packing waits for the merges under way, and marks their deleted rows in the files that it has already written.

@@ -136,3 +136,26 @@ all its minimums, all its maximums or both, because delta-rs would otherwise dro
 A committed bound need not be a value of its file, so all statistics say `"tightBounds":false`. Spark ignores that when it
 answers `MIN` and `MAX` from bounds, so a file loses its maximums unless its footer confirms its bounds for integers, floats
 and dates. So does one file in each part of the checkpoint.
+
+## What is kept and refused
+
+| In Delta | In Ledgerline |
+| --- | --- |
+| Comments, column mapping, unexpired removals, `delta.deletedFileRetentionDuration` | Kept |
+| A file with a deletion vector | Copied to the table's folder without the deleted rows |
+| Statistics | Kept, except those that some writers get wrong, which are left out or widened. These include the maxima of floats, bounds of wide decimals, and null counts of arrays |
+| Constraints, `VARCHAR` lengths, defaults, generated and identity columns, `delta.appendOnly` | Not applied to new rows. The import names each one |
+| History, the change data feed, row ids, clustering, streams' `txn` ids, other properties | Not carried over. The import names each `delta.` setting |
+
+If `verify --data` finds false statistics in imported files, pause the writers and run the import with `--mend-statistics`. That changes no row, and works at any time.
+
+| The import refuses | Remedy |
+| --- | --- |
+| A reader feature other than `columnMapping`, `deletionVectors`, `timestampNtz`, `v2Checkpoint`, `vacuumProtocolCheck`, `variantType` and `variantShredding`; a commit coordinator; a redirect | Drop the feature in Delta, or copy the rows to a table without it |
+| A timestamp partition value without an offset | Pass `--writer-time-zone`: Spark's session zone, or `UTC` for delta-rs |
+| Such a value in an hour that the zone repeats or skips | Rewrite that partition with a Delta that writes UTC, or pass a fixed offset that fits all values |
+| A column with a collation, or of the type `CHAR(n)`, `variant` or `void` | Change the column, or copy the rows |
+| A live file outside the folder, as in a shallow clone | Import a deep copy |
+| Mapping by id, where a file's column names are not the physical names | Rewrite that file in Delta |
+| A gap or damage in the log | Repair it in Delta |
+| A Parquet page over a third of the heap | Raise `--memory` |

@@ -16,7 +16,7 @@ a dead row of a run and its indexes, a slot and its copy, a merge's plan, a key 
 | Copy the table without the rows, and swap the name | Copies all data, gives the table another id, and stops ingest. Not built |
 | **Make one version clean, and remove all that stems from earlier ones** | The coordinators never learn the condition, and vacuum, the full checkpoint and cleanup already do the removing. Built |
 
-[The protocol](../docs/protocols.md#erasure) has the steps. It adds one entry to the log and one field to a claim. Nothing records progress, so a repeat is the same code as a first run.
+[The protocol](#the-steps) adds one entry to the log and one field to a claim. Nothing records progress, so a repeat is the same code as a first run.
 
 ### Which version is clean
 
@@ -85,3 +85,31 @@ Rewriting only the runs that have dead rows would save nothing there, since all 
 - An export into the table's own folder holds every bound. Delta may be writing there, so erasure refuses, and does not delete it.
 
 **Tests** `ErasureTest` (a crash, a tag or a second erasure at its writes), `EraseTest` (every byte, on a directory and on S3), `EraseCommandTest`, `DropEarlierTest`, and the model test.
+
+## What it removes
+
+| Place | What happens |
+| --- | --- |
+| Live files | Each that holds such a row is rewritten. So is each that has a deletion vector, which may hide the row as it was before an update |
+| Earlier versions' files and folders, and [spares](../docs/delta.md#import) of no live file | All are deleted |
+| Bounds, keys, indexes and partition values | Every run is rewritten, and the earlier ones are deleted |
+| Slots, their copies, checkpoints, merges' conditions and key sets | All from before the erasure are deleted |
+| Paths that vacuum remembers | Only their hashes stay |
+| Refusals that are kept for repeats | They lose their reasons. Idempotency keys and epochs stay |
+| Files that Ledgerline's writers have stored and not committed | Those that hold such a row are deleted, and their commit gets `conflict` |
+| Staged sources, half-written files, Iceberg's manifests | All from before the erasure are deleted |
+| Coordinators' disks and memory | They drop the table's earlier runs and slots. Workers keep nothing between tasks |
+
+## The steps
+
+The command knows the condition, and the coordinators know what stems from which version. No step keeps any progress.
+
+1. The command deletes the rows, by a merge that rewrites every file which holds one.
+2. The sequencer logs that all versions before its newest, V, are given up. It then refuses a restore or a tag of those, and packing that marks rows which it read in them.
+3. The command reads exactly V. If that has such a row, it goes back to step 1. Otherwise every later version is clean too, but for what is appended.
+   If the table has vectors, it then packs every file that has one, and gives up the versions before that too. It repeats this if a restore came in between.
+4. Once no merge or pin holds an earlier version, vacuum takes all removals up to V. The command tests the files that writers have noted and not committed. Those with such a row are claimed for good, and deleted.
+5. Claims are **concealed**: hashes take the place of their paths. Refusals lose their reasons.
+6. The horizon is raised to the slot after that. A job that begins later meets only clean entries, and an earlier one's objects cannot enter the log.
+7. A full checkpoint drops the dead rows. Its root becomes the floor, after an empty commit, so cleanup takes all that is older.
+8. Each coordinator drops its caches. A last listing finds that nothing from before the horizon is left, but for the root's own claims.

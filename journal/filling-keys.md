@@ -69,3 +69,14 @@ this takes 0.54 to 0.68 on a busier machine. It was dropped because it lacked th
 delta-rs's `QueryBuilder` read one file at a time. With `repartition_file_min_size = 0` and 64 partitions it found 9 of a shipment's 30 rows,
 for a reason that was not traced. So the comparison queries it through pyarrow, which is parallel and was right. Spark had not clustered the
 100,000 files after ten minutes, so `--clustered` packs a local copy of the same rows first.
+
+## Files that cannot be read
+
+Such files stay in plans by their bounds, and are tried again after pauses that grow. `GET /v1/tables/{table}/keys` counts them.
+
+| reason | remedy |
+| --- | --- |
+| missing or damaged | put it back, or remove it; `verify --data` lists them all |
+| the column has another kind of type, or Brotli or LZO compression | write its rows again |
+| over 10 million keys | split it |
+| too large for the worker | raise its `--memory`; 1 GiB holds 10 million keys |

@@ -141,3 +141,41 @@ What remains:
 - Flink SQL over a catalog, which was right with time travel, now needs the header there as it does elsewhere.
 - If a later Flink reader learns to look in older schemas, and still ignores the mapping, it will misread again.
   `StockSparkTest` runs all four readers, and so pins each habit.
+
+## Every refused file
+
+Ledgerline finds a file's columns by name, in any letter case. Iceberg goes by Parquet field id, or by exact name. Files that Ledgerline or Iceberg wrote to the table suit both.
+For a file that you committed or imported, the coordinator reads the footer, and refuses the plan if the client would get a wrong value.
+
+| A file has, in a column that the scan uses | It is refused to |
+| --- | --- |
+| other field ids than the table's, ids on only some columns, or a name in another letter case (in any column) | all |
+| another type, but for a narrower number; a repeated field that is not marked as a list | all |
+| very old dates or times in Spark's legacy calendar | all |
+| another partition value than was committed | all |
+| false bounds of decimals or false counts of nulls in its footer, as Polars can write | all that filter on it |
+| timestamps in milliseconds; text stored as binary, or the reverse; binary of a fixed length | Java clients |
+| no field ids, and a struct or a column out of the table's order, as after a partition column that Delta leaves out | Flink, and Iceberg's generic and Arrow readers, which go by position |
+| an `INT96` timestamp outside 1677 to 2262; a partition column that the coordinator cannot decode | PyIceberg |
+| a null list or map of structs, which is checked even if the file conforms | PyIceberg |
+| 32-bit numbers, and rows that a filter's larger or finer number would misjudge once it is converted to them | PyIceberg |
+| a decimal type with fewer digits than a filter's number has | PyIceberg |
+| `-0.0` where a list has `0.0`, or the reverse, which is checked even if the file conforms | PyIceberg's `IN` and `NOT IN` |
+| no such column, if the filter negates a comparison of it under an `OR` and does not say what holds for its nulls | PyIceberg |
+| a categorical column that is null throughout a row group | PyIceberg's `IS NULL` |
+| no partition column, and a value that PyIceberg cannot fill in: a decimal, binary, some nulls and zeros, or one that is filtered on but not selected | PyIceberg |
+
+PyIceberg skips row groups by bounds that leave NaN out. So under a filter that NaN meets, such as `kg != 1`, or a list with a zero, a file that may hold that number
+comes with an empty deletion vector, and is read whole.
+
+A Java client does not say which engine it is. So a file that would be misread by position is sent with an empty delete file that only Spark can apply, or is refused.
+
+## Loaded tables
+
+- A PyIceberg table whose loaded version has expired may need `refresh()` before it appends.
+- PyIceberg is refused a filter on an earlier snapshot if a name in it meant another column then. Read `table@VERSION`.
+
+- A loaded table stays at its version until `refresh()`. A cookie records that, so a proxy must keep cookies and the path, or scans that name no snapshot are refused.
+- A Java catalog with a `token` gets another for each table that it loads, which a proxy must pass on. That begins with `ledgerline-derived~`, reaches only that table, and ends with the catalog's token.
+- In PyIceberg, and in Java without a token or once over 32 handles of a table have moved, only the handle that a catalog object loaded last can scan without a snapshot id.
+  An older one fails with `load_this_table_again` or `Invalid partition specId`, until `refresh()`. For that, plans may list a file without rows.

@@ -97,3 +97,13 @@ one generation and a half. It got 120 plans in turn, on `shipment_id` and `track
 
 The same history showed a second waste. The check asks the next coordinator after four seconds of silence, and each repeat of a full checkpoint rewrote the table once more.
 Those that wait now share the next pass (`SharedJob`). They cannot share the one under way, which began before they asked.
+
+## The folders
+
+| Folder of `--local-dir` | Holds | After a restart |
+| --- | --- | --- |
+| `ledgerline-files/` | spills, and blocks of S3's objects | emptied |
+| `ledgerline-paths/` | copies of paths (46 bytes a file with UUIDs for names) and of indexes (30 for each column) | kept |
+| `ledgerline-indexes/` | indexes of small runs | kept |
+
+Each may be a link or a mount. When room runs out, spare copies go first, and then the member's share.

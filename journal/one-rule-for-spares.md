@@ -26,3 +26,20 @@ One that reads in pieces would fail in the middle, so it takes the spare from th
 Iceberg's clients and other programs open the plan's paths themselves, and must plan again.
 
 **Cost.** Not timed. One `stat` or HEAD for each imported file that is read in pieces or backed up. A commit or restore looks for the spare of each imported file that it adds, by listings where those lie close together.
+
+## The rules in full
+
+So that Delta's `VACUUM` can take no rows away, the table keeps a spare of each imported file in its own folder. If both folders are on one mount, that is a hard link, which takes no room.
+On S3, across mounts, or without the right to link, it is a copy. S3 makes that itself if both folders lie there, and otherwise it passes through the importing machine. A killed import keeps the copies that it has made, and a second run copies only new files.
+
+Such a table takes no entry under its root without a spare: a commit gets `conflict`, and a restore `version_expired`. An import starts again if a vacuum takes a file meanwhile,
+and is refused if Delta's log lists a missing one. A log without any data files is imported as entries alone.
+
+Once a file has left Delta's folder, plans give the spares' folder as its `root`. In a Delta folder on S3, they look only for the first 1,000 files.
+For the others they give the spares while Delta's log is ahead of the import, and for good once an import has removed a file.
+Ledgerline's readers, connectors and `backup` find the spare whenever Delta deletes the file. Other programs, Iceberg's included, must plan again.
+Ledgerline's vacuum removes a spare when no retained version needs it, and lists it if that frees room.
+
+`--no-copies` saves the copies' time and room, unless the table keeps spares already. A later run without it makes them. If Delta's `OPTIMIZE` and `VACUUM` go on meanwhile, reads fail on the deleted files, and a restore of them is refused.
+Run the import again: it takes Delta's new files in their place, and keeps the table's own commits.
+That needs Delta's commits since the last import. It is refused if the table has a column that Delta lacks, or has removed one of those files, deleted rows from it or changed its partition.

@@ -26,3 +26,18 @@ So is an annotation newer than the reader. Parquet allows dropping it, but it ma
 
 Its errors name neither file nor column, and one was a native stack trace. Encodings are checked in the footer, since `--register` reads no rows. For all else, a failed statement is followed by a reading of each column by itself, in a new
 engine because an internal error ends the old one. That costs nothing unless the command fails, and needs no list of faults.
+
+## The rules in full
+
+| In the file | Result |
+| --- | --- |
+| A column of another type than the table's | Each value is converted if it converts back to itself, and refused otherwise. So nanoseconds must be whole microseconds |
+| A time of day, UUID or JSON | Text |
+| A duration; a 128-bit number; Arrow's `bool8`, `date64` or timestamp in seconds | In input: seconds as `decimal(28,9)`; `decimal(38,0)`; `boolean`, `date` or a timestamp |
+| An Arrow extension type with parameters, an interval of months, an unknown annotation | In input: refused |
+| `GEOMETRY`, `GEOGRAPHY`, `VARIANT`, `INTERVAL`; encryption; `BYTE_STREAM_SPLIT` of decimals or bytes | Refused |
+| Spark's legacy calendar | Converted. A timestamp before 1900 is refused unless Spark 3.2 or later wrote it at a fixed offset, and so is a date that only the Julian calendar has |
+| A column that the table lacks | Refused in input. In a table's file, queries ignore it and rewrites keep it. Its values appear once you add the column, unless the table has column mapping |
+| Statistics in the footer | Believed from parquet-java 1.10, Arrow C++ 12 and DuckDB 1.0 on. In other files, queries skip no row groups |
+
+`--stored-types` reads what is marked "in input" as the bare numbers or bytes that Parquet holds, as a table's own files always are. `--register` needs it for them.

@@ -55,3 +55,14 @@ anew, and delta-rs reads through `to_pyarrow_table`. Neither S3 nor larger table
 | all of them | 3 | 501 (437–541) | 221 (215–239) |
 
 Reads of many bytes lose. The checksums are the likely cause, but no profile was taken.
+
+## What an append converts
+
+| In the rows | Result |
+| --- | --- |
+| a missing column or nested field | null; refused if it is `NOT NULL` or a partition column |
+| a column or field that the table lacks | refused |
+| another type of number, or unit of time | converted if every value converts back to itself, and otherwise refused. So the double `0.1` does not fit a `float` |
+| timestamps | `timestamp` takes those with a time zone, and keeps the instant. `timestamp_ntz` takes those without |
+| text for a number or date, a duration, an extension type, Polars' `Object`, a map with a key twice, an empty partition value | refused |
+| pandas | `NaN` is null, as pandas means it. A named index is a column. One without a name is left out if it holds whole numbers, and otherwise refused |

@@ -92,3 +92,13 @@ Reading whole files took 3.2 and 6.7 s for the packed shipment on the distant st
 
 The slowest look-up took 242 ms of 49 on packed files, and 384 of 38 on small ones, which misses 300. With no delay the package is level with the peers or up to 1.6 times slower.
 Its processor time about equals its wall time in both cases, so the interpreter's lock is the limit: checksums, and about 2 ms of pyarrow's own for each small file's requests. A native CRC32C and a GET without a HEAD are next.
+
+## The rules of `query`
+
+A join by `=` or `USING`, or an `IN (SELECT …)`, on a [key](../docs/keys.md), partition or clustering column reads the files that a list of its values would.
+For that, the other side must take fewer files, and have up to 10,000 values in up to 100,000 rows. It is read first.
+
+Of a file over 1 MiB, only the needed columns are read, in the row groups whose bounds allow a match. A file whose entry has a `crc32c` is read whole.
+
+`count(*)` comes from the log if only partition columns filter and group it. With such a filter and no groups, `min` and `max` read only the files with the outermost bounds.
+`LIMIT` stops early. Files from S3 pass through the temporary folder, about 512 MiB at a time.

@@ -62,3 +62,25 @@ Remembering only absent files, by run, came first and was dropped untimed (e8c85
 - A packed table under ingest only just loads in 0.3 s on the distant store, and its hourly rewrite takes longer. Storing the list beside the manifests would save a round trip.
 - Workers do not write manifests, so each coordinator that is asked writes a large table's by itself.
 - DuckDB's Iceberg extension was not to be had, so DuckDB is untried.
+
+## The rules in full
+
+Manifests have bounds for up to 100 columns, and for fewer as the table grows: 32 at 30,000 files, 8 at 100,000, and 4 from 131,072. Partition, key, index and clustering columns always have them.
+
+A load may then miss the commits of that last period, or of half the retention if that is shorter. Loads never go back to an earlier version, at any coordinator. Other reads stay fresh.
+Once half of the lag is used, a load starts the next manifests in the background. A load that finds none waits 25 s for them and then gets 503, while the work goes on.
+
+The coordinator reads the footer of each file that [is not known to conform](../docs/iceberg.md#files-that-iceberg-would-misread), once in each process.
+A new file without a `modificationTime` is read again after each fold and compaction, so busy writers should state that, or `conforms`. It lists a file that the client
+may misread under a name that does not exist, such as `…/absent/refused-since-it-has-the-Parquet-field-ids-of-another-table-…/part-7.parquet`.
+So a scan that needs that file fails, whichever columns it reads. [Replace the file](../docs/input-files.md#replacing-a-refused-file).
+
+| A file has | It is refused to |
+| --- | --- |
+| other field ids or types, another letter case, a false footer, or another partition value | all |
+| no field ids, and a struct, a renamed column or a column out of the table's order | all but PyIceberg, Polars, and clients that send `Ledgerline-Name-Mapping: true`. Send that only from Spark and Trino |
+| no partition column, or a null list or map of structs | PyIceberg and Polars |
+| `#` or `?` in its name, on S3 | all |
+
+Manifests lie under `_ledgerline/iceberg/manifests/` in the table's folder. Each coordinator writes its own, and all anew after an hour or a restart, so a full store refuses loads.
+They expire after four hours and the lag. A later load, the log's cleanup or vacuum then deletes them. Backups leave them out.

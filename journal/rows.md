@@ -78,3 +78,19 @@ No run had a wrong row, in 614 versions and 171 kills.
 
 The claim has to stay for good, since a commit can arrive at any time. To keep commits from probing one more run for each such vacuum, a new claim takes in the spent ones.
 No stored format changed. Spark's tasks write no notes, so their orphans remain.
+
+## Literals
+
+No literal is changed to fit a type. `0.1` or `1e-1` means the `float` that is spelled so, and a finer number is compared as a `double`, wherever it stands.
+It is refused if that cannot be exact, as where a `double` should equal `9007199254740993`: write `::DOUBLE` for the nearest.
+A whole number or a decimal that comes from columns is compared with a `float` in the same way, and with a `double` as the nearest `double`.
+In `USING`, `INTERSECT`, `nullif` and tuples, DuckDB makes it a `float`, so a sum such as `n + 0.00000001` fails there if it would lose digits.
+A `TIMESTAMP` with an offset is refused: write `TIMESTAMPTZ`. So is a quoted value whose rounding could change a comparison, as in `day >= '2026-12-01 08:00'`.
+
+## Several rows with one key
+
+With `--newest-by`, each row acts as if it were merged by itself, so partial updates add up and a delete discards what came before it.
+But older rows never keep out one that gives all of their fields, a second delete inserts nothing, and `--only-insert` adds up all of a new key's rows.
+
+If a column that only the source has is text, `--newest-by` takes only forms that sort: plain words, or at one length digits, hexadecimal numbers, UUIDs, ULIDs, a counter after a fixed word, or times that begin with the greatest unit.
+`__v` is the source's own field beside a `v`, and is refused if only the table has that `v`.

@@ -156,3 +156,19 @@ Under rule 5:
 - The application's own changes count until it repeats the read, but for its earlier merges and overwrites from such frames.
 - Rule 2 holds for a plain append of keys that the program found absent: another's append of them counts as coming afterwards. Others' merges stop
   the first append after the read. With `serializable`, any insert since the read stops every one.
+
+## The rules in full
+
+These continue [the first three](../docs/spark.md#transactions). A feed of changes counts as a read of its last version, or as time travel if it names its end.
+
+4. **A checkpoint, cache or RDD of the target** begins the transaction at its version. Later appends then stop a `MERGE`, `UPDATE` or `DELETE` that would rewrite them, unless it is a plain upsert.
+   They also stop an `INSERT` of rows that were chosen because the target lacked them, as by an anti join, unless those are the batch of a `foreachBatch`.
+5. **After the program has collected rows of the target**, or of its own copy, a frame that it makes may rest on them, and so may a list of values to keep: a `NOT IN` of a `DELETE` or `UPDATE`, or an `IN` behind an overwrite or a `BY SOURCE` merge. Other literals, as in `id > 7`, are taken as typed. Such a statement is refused if it could undo or double a later write.
+   `.rdd`, `observe()`, `explain()` and `cache()` count as collecting; `show`, `count` and time travel do not. Repeat the read after such a conflict.
+   A plain append of keys that were found absent still follows rule 2.
+6. **After it has copied rows of the target** to files, another table or a SQL variable, also by a stream or from collected rows, rule 5 guards the statements that read that copy against other writers' commits.
+   A copy by time travel counts from the version that was then the newest.
+7. **Once it has taken rows of a table out**, as in rules 5 and 6, its overwrites and `BY SOURCE` merges conflict with others' commits, since the oldest such read, that add or delete rows in what they replace. Packing does not count.
+   A read stops counting when it is repeated after a refusal, or its known copy is made anew. A fresh read beside other sources, such as files, literals or time travel, lifts nothing.
+   This rule alone is waived if the only source is the target, read in that statement or under rule 4. Otherwise state a `readVersion` or `none`.
+   On a `serializable` table, every other overwrite must state one, or gets `bad_request`. Elsewhere, nothing but a `readVersion` guards a copy that another application made.

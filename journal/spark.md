@@ -51,3 +51,17 @@ it was within 1 MiB of what it was before. A commit may name 2,048 runs, which t
 Besides the tests, 26 Delta tables from Delta's own projects were imported and read through the connector. 24 gave the same rows as
 Delta 4.4.1 on Spark, and Delta could not read one. For `compacted-log-files-table`, Delta gave 23 rows and Ledgerline 5. Delta gives
 the same 5 once that table's compacted log files are taken away.
+
+## What is refused
+
+- A scan refuses a file that stores a column as another type (but for a narrower number), a null in a `NOT NULL` column, an `INT96` that is
+  finer than a microsecond, or a time before 1900 in the legacy calendar of Spark before 3.2.
+- `MERGE`, `UPDATE` and `DELETE` refuse a file with values in a column that the table lacks, and a table with a column that Spark names itself, such as
+  `__row_operation`. Use the [row commands](../docs/rows.md).
+- A `MERGE` plans by at most 20M values a column, and by no floating-point or `CHAR` column. If its source may come from the target, or it states a `readVersion`, keys do not narrow its conflicts.
+- An `UPDATE` with a subquery is refused if a UDF, or something that may vary between runs, depends on the row. Use `MERGE`.
+
+Spark drops options on a temporary view or `WITH` query, so a read of one takes none, and a frame is written to a view by `writeTo`, not by `insertInto`.
+A write through a view is refused if that filters the rows, changes a tested column or names a version.
+
+Text that is not UTF-8 and a map with a key twice are refused in any column. A batch that a release before 0.3 committed and did not finish is skipped only if it gives the same rows again. Otherwise its `conflict` says how to go on.

@@ -101,3 +101,29 @@ Other rows can get a number refused, but never change its value. JSON's own numb
 | `9007199254740993` | is refused in a `double`, which would change it |
 
 `--decimal-point` or `--decimal-comma` ends all doubt about marks. Unattended jobs on files with semicolons should pass one.
+
+## What needs an option
+
+| In the file | Needs |
+| --- | --- |
+| A title that could be a row, or a new table's only column | `--title-rows N` |
+| A row with a label such as `Total`, no other words, and a sum of the rows above | `--total-rows skip` or `keep`. `skip` refuses a longer label, such as `Dim Sum`, if only some of its numbers are sums and no later total leaves it out |
+| A last row, with any label or none, whose numbers are all sums of the rows above, if two are of three or more terms, or one that has five significant digits | `--total-rows skip` or `keep` |
+| A row without any value, such as `,,`, or a blank line in a file of one column | `--empty-rows skip` for a spreadsheet's padding, `keep` for rows of nulls |
+| A repeat of the header that could be data | `--repeated-headers skip` or `keep` |
+| `\"` inside quotes, as Spark writes | `--quotes backslash` |
+| Quotation marks that are only text | `--quotes none` |
+| `12,5` in JSON or between commas; a doubtful `1.250` or `1,250` | `--decimal-comma` or `--decimal-point`. Unattended jobs on files with semicolons should always pass one |
+| `01067` or `+47` as a number | `--zero-padded` |
+| Another form of date | `--date-format`, with a Java pattern such as `dd/MM/yyyy`, or `epoch-millis` and the like. `yy` reads 2000 to next year and refuses later ones, and `yy{1950}` 1950 to 2049 |
+
+`1.23457E+11` is refused except in `float` and `double`, since a spreadsheet may have dropped digits. So are a whole number that a `double` would change, a zone's name with several meanings, such as `CST`,
+and a local time that the clocks skip or repeat.
+
+| The folder's column | Differs among the files | Is the same for all |
+| --- | --- | --- |
+| is in the table | Taken | Taken. `merge` takes a key, and refuses any other column |
+| is not in the table | Refused | Left out, with a warning |
+| is for a new table | Taken, as `long`, `date` or `boolean` if that spells every value alike, or else as `string` | Refused, unless `--partition-by` or `--type` names it |
+
+`--register` can take only partition columns from folders, and refuses the table's others. `query` reads folders as DuckDB does, where all files have the same ones.

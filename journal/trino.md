@@ -43,3 +43,13 @@ column mapping, deletion vectors and the legacy format.
 Trino's classes need JDK 25, and Error Prone runs inside Maven's own JVM, so the module gets a Maven run of its own in place of a toolchain.
 `trino-testing` brings the SDKs of three clouds, and an empty repository took 229 s to fetch it. `trino-main` has a one-node server too. Its POMs still take over a minute,
 so CI fetches them while it installs its other tools.
+
+## Refused files
+
+A query fails, with the file's name and the remedy, if it reads:
+
+- a column that the file stores as another type, but for a narrower number, or under [its new name](../docs/altering.md#files-and-writers);
+- an `INT96` that is finer than a microsecond; or, in Spark's legacy calendar, a date before 1582-10-15 or a time before 1900;
+- a repeated field that is not marked as a list, or a file with two names that differ only in letter case;
+- pages in Brotli or `LZ4_RAW`, which Trino cannot decompress;
+- a block that fails its [checksum](../docs/data-files.md#checksums), or a file whose size is not the committed one.

@@ -58,3 +58,45 @@ In the last run the passes went at 3,600 footers and 2,400 copies a second, and 
 
 So ten times the earlier rate is shown for the copying pass, and not for a whole import. The earlier build was not timed beside this one, and no change was timed alternately.
 Left to gain: the commit's check of the spares by listings, about 10 s in that run, and a second set of connections for a store that allows more.
+
+## Every refusal
+
+### A folder
+
+Folders named `column=value` become partition columns, and all files must lie in the same ones. Escapes are decoded, `+` stays, and `__HIVE_DEFAULT_PARTITION__` is null.
+Such a column is a `long`, `date` or `boolean` if all its values spell back as they are, and otherwise a `string`, so `007` stays apart from `7`. If the files hold it too, it has their type.
+
+The table has every column and field that any file has, in its widest type. It is null where a file lacks it.
+Names that begin with `_` or `.`, `.crc` files and files without rows are passed over.
+
+A folder's writers may use a name again, as `part-0.parquet`. So only a file with a UUID in its name is linked, and any other is copied. `--no-copies` counts only if all names have one.
+Plans name the original only while it has its size and time, which the property `rootReusesNames` asks for. A later run takes the new file in as a copy under a name of its own.
+Do not write into a linked file, or replace a file while a query reads it.
+
+| The import refuses | Remedy |
+| --- | --- |
+| Any other file that is not Parquet | `--skip '**.txt'` leaves out the paths that match |
+| A column of a refused type, or in two letter cases, or in types of which neither widens to the other | Skip those files, and `append` them afterwards, which converts their values |
+| A partition value that is empty or not UTF-8; a file whose column contradicts its folder; files in other partition folders than the rest | The same |
+| The folder of a Delta, Iceberg, Hudi or Ledgerline table, or of a Spark stream, where not all files are live | Import it as what it is, or copy its rows with Spark |
+
+### An Iceberg table
+
+Give the metadata file that the table's catalog names now. The import takes its current snapshot and columns, in formats 1 to 3. The root is the table's folder or, if data files lie outside that, the innermost one that holds them all.
+
+| In Iceberg | In Ledgerline |
+| --- | --- |
+| Field ids, `required`, comments | Kept |
+| Identity partitions | Kept, if all files have them and no value is binary or empty text |
+| Other partitions, such as `days(ts)` | Named, and not kept. Bounds prune instead |
+| Renamed, swapped, dropped and re-added columns | Each is stored under the name that most bytes have for it. A file that differs is copied to the table's folder with another footer |
+| A file with position deletes or a deletion vector | Copied to the table's folder without the deleted rows |
+| Files without field ids | Read by the table's name mapping |
+| History, branches, sort orders, defaults for new rows, other properties | Not carried over |
+
+| The import refuses | Remedy in Iceberg |
+| --- | --- |
+| Equality deletes that are newer than some data file; position deletes in Avro or ORC | `rewrite_data_files`, with `delete-file-threshold` 1 and `remove-dangling-deletes` |
+| Position deletes beyond a quarter of the heap, at two bytes a row | The same, or raise `--memory` |
+| Data files in Avro or ORC; a file that lacks a column with an `initial-default` | Rewrite those files as Parquet |
+| `uuid`, `time`, nanoseconds, `variant` and geometry; encryption | Change the column, or copy the rows with Spark |

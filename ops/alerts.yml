@@ -1,5 +1,5 @@
 # Prometheus alert rules for coordinators scraped under the job name "ledgerline".
-# docs/operations.md says more about each remedy.
+# docs/operations.md names more metrics to watch.
 groups:
   - name: ledgerline
     rules:

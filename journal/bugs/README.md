@@ -66,7 +66,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 
 ## Open, wholly or in part
 
-The [known issues](../../README.md#known-issues) say what is left of each.
+The [known issues](../../docs/known-issues.md) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
 - [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
