@@ -10,6 +10,6 @@ Fixed. Listed as known bug 31.
 
 **Fix.** It lists them in a writer's note. A day later, vacuum deletes those that are neither live nor in a removal record.
 
-**Test.** `SweepTest.theFilesOfAMergeWhoseCommitHasExpiredAreLeftToVacuum`, which replaces the test that expected them to stay.
+**Test.** `MergeLeftoversTest.theFilesOfAMergeWhoseCommitHasExpiredAreLeftToVacuum`, which replaces the test that expected them to stay.
 
 **Cost.** Those paths stay in the lasting claim.

@@ -10,7 +10,7 @@ Fixed. Listed as admin/28. Breaks B3.
 
 **Fix.** `NoteNames` defines the names once. Each holds a merge's id or a UUID. The sweep and vacuum take nothing else for a note, and a commit of such a name is refused.
 
-**Test.** `SweepTest.liveFilesWithNamesLikeNotesStayAndTheNamesOfNotesCannotBeCommitted`.
+**Test.** `MergeLeftoversTest.liveFilesWithNamesLikeNotesStayAndTheNamesOfNotesCannotBeCommitted`.
 
 **Cost.** One comparison of a byte for each committed path.
 

@@ -10,6 +10,6 @@ Fixed. Listed as admin/25. Breaks B3.
 
 **Fix.** The sweep reads every commit since the merge's read version, whatever its label, and leaves the files to vacuum if there are over 1,000. Lists are now named `stored-…`, which earlier releases do not act on.
 
-**Test.** `SweepTest.aForgottenMergesFilesStayWhateverTheCommitThatAddedThemIsCalled` and `earlierReleasesFindNoListToDeleteBy`.
+**Test.** `MergeLeftoversTest.aForgottenMergesFilesStayWhateverTheCommitThatAddedThemIsCalled` and `earlierReleasesFindNoListToDeleteBy`.
 
 **Cost.** After a conflict, a command reads up to 1,000 commits where it read only merges. Release 0.2 deletes a list that it does not know, which leaves a killed merge's useless files in the folder.

@@ -10,6 +10,6 @@ Fixed. Listed as leads-store/01 and leads-store/09. Breaks B3, B7 and W14.
 
 **Fix.** The sweep touches only a merge that a successful list of the table's merges does not show as open. `append` and `optimize` delete their files only after a coordinator's own `conflict` with no lost reply before it, or a skipped epoch. After any other failure the files' note stays, and vacuum decides by a claim in the log.
 
-**Test.** `SweepTest.theFilesOfAnOpenMergeStayWhateverErrorSaysThatItIsGone`, `ProxyFaultsTest.aStatusOfTheProxyAfterALandedCommitCostsNoFile`.
+**Test.** `MergeLeftoversTest.theFilesOfAnOpenMergeStayWhateverErrorSaysThatItIsGone`, `ProxyFaultsTest.aStatusOfTheProxyAfterALandedCommitCostsNoFile`.
 
 **Cost.** One more request for each merge or delete. The files of a commit that is refused for another reason than a conflict stay until a vacuum a day later.

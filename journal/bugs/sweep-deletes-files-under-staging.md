@@ -10,6 +10,6 @@ Fixed. Found after the list was made. Breaks B3 and W14.
 
 **Fix.** It deletes only the names that tasks give their notes.
 
-**Test.** `SweepTest.theFilesOfUsersStayEvenAmongTheNotes`.
+**Test.** `MergeLeftoversTest.theFilesOfUsersStayEvenAmongTheNotes`.
 
 **Cost.** None known.

@@ -10,6 +10,6 @@ Fixed. Shown by `verification/finds/operator/12`. Breaks W14 and W16.
 
 **Fix.** They also write the note that vacuum reads, and the sweep withdraws it.
 
-**Test.** `SweepTest.vacuumDeletesWhatAKilledCommandLeftIfNoOtherSweeps`.
+**Test.** `MergeLeftoversTest.vacuumDeletesWhatAKilledCommandLeftIfNoOtherSweeps`.
 
 **Cost.** One more small object for each batch of files. As with any writer, files that wait over a day for their commit may go, and that commit is then refused.

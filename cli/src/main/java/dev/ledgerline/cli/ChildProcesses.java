@@ -2,8 +2,8 @@ package dev.ledgerline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ledgerline.command.Folders;
 import dev.ledgerline.command.Launcher;
+import dev.ledgerline.command.TemporaryFolders;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,6 +63,6 @@ final class ChildProcesses {
         // Through the handle, the pipes stay open for their last words.
         processes.forEach(process -> process.toHandle().destroy());
         processes.forEach(process -> Launcher.awaitExit(process, PATIENCE));
-        Folders.delete(folder);
+        TemporaryFolders.delete(folder);
     }
 }

@@ -22,7 +22,7 @@ final class CompletionCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         CommandLine all = new CommandLine(CommandSpec.create().name("ledgerline"));
-        Catalog.load().entries().forEach(entry -> all.addSubcommand(entry.name(), entry.commandLine()));
+        CommandList.load().entries().forEach(entry -> all.addSubcommand(entry.name(), entry.commandLine()));
         // Without this line, Bash offers file names for an argument that may be a path or a URL, such as a store.
         String script = AutoComplete.bash("ledgerline", all).replace(NO_FILE_NAMES, "");
         StandardOutput.print(

@@ -42,13 +42,13 @@ public final class Main {
         if (List.of("--help", "-h", "help").contains(first)) {
             return arguments.length > 1
                     ? run(arguments[1], "--help")
-                    : print(Catalog.load().usage());
+                    : print(CommandList.load().usage());
         }
         if (List.of("--version", "-V", "version").contains(first)) {
             return print("ledgerline " + Main.class.getPackage().getImplementationVersion() + "\n");
         }
-        Catalog catalog = Catalog.load();
-        Optional<Catalog.Entry> command = catalog.find(first);
+        CommandList catalog = CommandList.load();
+        Optional<CommandList.Entry> command = catalog.find(first);
         if (command.isEmpty()) {
             System.err.print("ledgerline: there is no command '" + first + "'.\n\n" + catalog.usage());
             return ExitCodes.USAGE;

@@ -1,6 +1,6 @@
 package dev.ledgerline.cli;
 
-import dev.ledgerline.command.Folders;
+import dev.ledgerline.command.TemporaryFolders;
 import dev.ledgerline.server.Coordinator;
 import dev.ledgerline.server.CoordinatorConfig;
 import java.io.IOException;
@@ -45,7 +45,7 @@ public final class Rehearsal {
                 S3Rehearsal.run(folder.resolve("s3"));
             }
         } finally {
-            Folders.delete(folder);
+            TemporaryFolders.delete(folder);
         }
         System.exit(0);
     }

@@ -17,8 +17,8 @@ import dev.ledgerline.server.iceberg.IcebergCatalog;
 import dev.ledgerline.server.iceberg.manifests.ManifestLoads;
 import dev.ledgerline.server.monitor.CommitRates;
 import dev.ledgerline.server.monitor.Monitor;
-import dev.ledgerline.server.monitor.Pages;
 import dev.ledgerline.server.monitor.RequestMetrics;
+import dev.ledgerline.server.monitor.StaticPages;
 import dev.ledgerline.server.monitor.Vitals;
 import dev.ledgerline.server.peer.HttpLenders;
 import dev.ledgerline.server.peer.HttpPeers;
@@ -114,7 +114,7 @@ public final class Coordinator implements AutoCloseable {
                                         own(new ManifestLoads(ledger, resources, admission)))
                                 .routes(),
                         monitor.routes(),
-                        Pages.routes())
+                        StaticPages.routes())
                 .flatMap(List::stream)
                 .toList();
         CommitRates rates = new CommitRates();

@@ -161,7 +161,7 @@ public final class Definitions {
                 + change + ". Nothing was written. " + remedy + ", or write to a new table.");
     }
 
-    static dev.ledgerline.api.TableChange changeOf(Layout table, TableChange... changes) {
+    static dev.ledgerline.api.TableChange changeOf(ColumnLayout table, TableChange... changes) {
         if (Stream.of(changes).anyMatch(TableChange.DeleteColumn.class::isInstance)
                 && Stream.of(changes).anyMatch(TableChange.AddColumn.class::isInstance)) {
             throw LedgerlineException.badRequest(
@@ -211,7 +211,7 @@ public final class Definitions {
         return Json.readRequest(Json.toBytes(request), dev.ledgerline.api.TableChange.class);
     }
 
-    private static void putInto(ObjectNode changes, TableChange.ColumnChange change, Layout table) {
+    private static void putInto(ObjectNode changes, TableChange.ColumnChange change, ColumnLayout table) {
         String[] path = change.fieldNames();
         if (change instanceof TableChange.RenameColumn rename) {
             changes.withObjectProperty("rename").put(reference(path), rename.newName());

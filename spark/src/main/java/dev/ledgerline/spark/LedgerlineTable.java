@@ -57,8 +57,8 @@ public final class LedgerlineTable
     }
 
     private final TableRef ref;
-    private final Layout layout;
-    private final Layout layoutInPlans;
+    private final ColumnLayout layout;
+    private final ColumnLayout layoutInPlans;
     private final TableDefinition definition;
     private final long likelyFiles;
     private final boolean isMoved;
@@ -78,7 +78,7 @@ public final class LedgerlineTable
                 info.logLocation(),
                 info.version(),
                 purpose == Purpose.TIME_TRAVEL);
-        this.layout = Layout.of(info);
+        this.layout = ColumnLayout.of(info);
         this.layoutInPlans = layout;
         this.definition = info.definition();
         this.likelyFiles = info.liveFiles();
@@ -87,7 +87,7 @@ public final class LedgerlineTable
         this.purpose = purpose;
     }
 
-    private LedgerlineTable(LedgerlineTable loaded, long version, Layout layoutInPlans, @Nullable String keys) {
+    private LedgerlineTable(LedgerlineTable loaded, long version, ColumnLayout layoutInPlans, @Nullable String keys) {
         this.ref = loaded.ref.at(version);
         this.layout = loaded.layout;
         this.layoutInPlans = layoutInPlans;
@@ -107,7 +107,7 @@ public final class LedgerlineTable
                             .formatted(ref.name(), ref.version(), version),
                     Math.max(ref.version(), version));
         }
-        return new LedgerlineTable(this, version, Layout.of(other), keys);
+        return new LedgerlineTable(this, version, ColumnLayout.of(other), keys);
     }
 
     /** The same without the files that a condition of {@code MergeKeys} rules out. */
@@ -130,7 +130,7 @@ public final class LedgerlineTable
     }
 
     /** The columns that a plan at its version may test. */
-    public Layout layoutInPlans() {
+    public ColumnLayout layoutInPlans() {
         return layoutInPlans;
     }
 
@@ -176,7 +176,7 @@ public final class LedgerlineTable
         return definition;
     }
 
-    public Layout layout() {
+    public ColumnLayout layout() {
         return layout;
     }
 

@@ -60,7 +60,7 @@ class HoldsTest extends OnSpark {
         sql("ALTER TABLE ledger.held_settings UNSET TBLPROPERTIES (upkeep)");
         client.table("held_settings")
                 .alter(Definitions.changeOf(
-                        Layout.of(client.table("held_settings").describe()),
+                        ColumnLayout.of(client.table("held_settings").describe()),
                         TableChange.clusterBy(new NamedReference[0])));
         assertThat(client.table("held_settings").describe().properties()).containsOnlyKeys("targetFileSize");
     }

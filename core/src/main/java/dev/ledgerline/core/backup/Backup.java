@@ -125,7 +125,7 @@ public final class Backup {
             TableImage image = log.imageAt(pin.version());
             DataFolders data = new DataFolders(table, image.definition(), copier);
             requireApart(data);
-            Manifest last = requireUndropped();
+            BackupManifest last = requireUndropped();
             copyRuns(
                     image,
                     log.storage(),
@@ -134,8 +134,8 @@ public final class Backup {
                             : last.image().storedRuns());
             List<RunRef> index =
                     copyFiles(image, data, new EntriesSince(last, folder.storage(), image, log), requirePin);
-            Manifest manifest =
-                    new Manifest(image, index, tally.reportOn(image).missingFiles(), false, folder.generation());
+            BackupManifest manifest =
+                    new BackupManifest(image, index, tally.reportOn(image).missingFiles(), false, folder.generation());
             if (options.dropsEarlier() && problems == 0) {
                 return new Backup(folder.inFreshGeneration(), copier, options)
                         .replace(folder, manifest, data, log, requirePin);
@@ -168,13 +168,15 @@ public final class Backup {
 
     /** Makes a backup of {@code earlier}, which is not published, the first of this generation, and drops the others. */
     private Result replace(
-            BackupFolder earlier, Manifest unpublished, DataFolders data, StoredLog log, Runnable requirePin) {
+            BackupFolder earlier, BackupManifest unpublished, DataFolders data, StoredLog log, Runnable requirePin) {
         TableImage image = unpublished.image();
         copyRuns(image, log.storage(), List.of());
         List<RunRef> index = new CarryOver(earlier, folder, data, copier, tally).copy(unpublished);
         tally.leftOut(unpublished.missingFiles());
         long number = publish(
-                new Manifest(image, index, unpublished.missingFiles(), false, folder.generation()), log, requirePin);
+                new BackupManifest(image, index, unpublished.missingFiles(), false, folder.generation()),
+                log,
+                requirePin);
         return new Result(number, tally.reportOn(image), folder.dropEarlier(number));
     }
 
@@ -285,11 +287,11 @@ public final class Backup {
     }
 
     /** The pin is asked for after the listing, so no backup of a later table of this name comes before this one. */
-    private long publish(Manifest manifest, StoredLog log, Runnable requirePin) {
+    private long publish(BackupManifest manifest, StoredLog log, Runnable requirePin) {
         while (true) {
             long number = folder.backups().findFirst().orElse(0) + 1;
             requirePin.run();
-            Manifest last = requireUndropped();
+            BackupManifest last = requireUndropped();
             boolean isOvertaken = last != null && hasOvertaken(last, manifest, log);
             if (last != null && isOvertaken && last.generation() < folder.generation()) {
                 throw LedgerlineException.conflict(
@@ -304,8 +306,8 @@ public final class Backup {
     }
 
     /** Returns the newest backup, unless that drops this one's generation. */
-    private @Nullable Manifest requireUndropped() {
-        Manifest newest = folder.newestSound();
+    private @Nullable BackupManifest requireUndropped() {
+        BackupManifest newest = folder.newestSound();
         if (newest != null && newest.generation() > folder.generation()) {
             throw LedgerlineException.conflict(
                     "Another backup has dropped the earlier ones, and what this one had copied. Run it again.",
@@ -315,7 +317,7 @@ public final class Backup {
     }
 
     /** A version that the log lacks is not a later one: the store has been set back since. */
-    private static boolean hasOvertaken(Manifest other, Manifest own, StoredLog log) {
+    private static boolean hasOvertaken(BackupManifest other, BackupManifest own, StoredLog log) {
         long version = other.image().version();
         return other.image().tableId().equals(own.image().tableId())
                 && version > own.image().version()

@@ -82,7 +82,7 @@ final class BackupFolder {
     }
 
     private long newestGeneration() {
-        Manifest newest = newestSound();
+        BackupManifest newest = newestSound();
         return newest == null ? 0 : newest.generation();
     }
 
@@ -168,9 +168,9 @@ final class BackupFolder {
         return numbers(store, MANIFESTS);
     }
 
-    Manifest manifest(long number) {
+    BackupManifest manifest(long number) {
         String name = manifestName(number);
-        Manifest manifest = read(store, Envelope.BACKUP, Envelope.FORMAT_3_BACKUP, name, Manifest.class);
+        BackupManifest manifest = read(store, Envelope.BACKUP, Envelope.FORMAT_3_BACKUP, name, BackupManifest.class);
         if (manifest == null) {
             throw CorruptException.missing(name);
         }
@@ -178,7 +178,7 @@ final class BackupFolder {
     }
 
     @Nullable
-    Manifest manifestIfSound(long number) {
+    BackupManifest manifestIfSound(long number) {
         try {
             return manifest(number);
         } catch (CorruptException e) {
@@ -188,9 +188,9 @@ final class BackupFolder {
     }
 
     @Nullable
-    Manifest newestSound() {
+    BackupManifest newestSound() {
         for (var numbers = backups().iterator(); numbers.hasNext(); ) {
-            Manifest manifest = manifestIfSound(numbers.nextLong());
+            BackupManifest manifest = manifestIfSound(numbers.nextLong());
             if (manifest != null && !manifest.overtaken()) {
                 return manifest;
             }
@@ -199,7 +199,7 @@ final class BackupFolder {
     }
 
     /** Returns false if another backup has taken the number. */
-    boolean publish(long number, Manifest manifest) {
+    boolean publish(long number, BackupManifest manifest) {
         return Envelope.BACKUP.create(store, manifestName(number), manifest);
     }
 

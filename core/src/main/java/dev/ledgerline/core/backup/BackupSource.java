@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One whole backup. */
-record BackupSource(BackupFolder folder, Manifest manifest, long highestVersion) implements Source {
+record BackupSource(BackupFolder folder, BackupManifest manifest, long highestVersion) implements RecoverySource {
     private static final int MOST_NAMED = 20;
 
     /** The one that the options choose, or else the newest. Of several that fit, it is the one with most files. */
@@ -32,7 +32,7 @@ record BackupSource(BackupFolder folder, Manifest manifest, long highestVersion)
         }
         long highest =
                 all.stream().mapToLong(backup -> backup.subject().version()).reduce(0, Math::max);
-        Manifest manifest = folder.manifest(best.number());
+        BackupManifest manifest = folder.manifest(best.number());
         return new BackupSource(folder.in(manifest.generation()), manifest, highest);
     }
 

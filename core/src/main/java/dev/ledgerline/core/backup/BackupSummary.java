@@ -7,7 +7,7 @@ record BackupSummary(long number, Subject subject, long missingFiles, boolean ov
     /** One version of one table. After a store is set back, a table's numbers return, but not with their times. */
     record Subject(String tableId, long version, long timeMillis) {}
 
-    static BackupSummary of(long number, Manifest manifest) {
+    static BackupSummary of(long number, BackupManifest manifest) {
         TableImage image = manifest.image();
         return new BackupSummary(
                 number,

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 record CarryOver(BackupFolder from, BackupFolder to, DataFolders data, Copier copier, Tally tally) {
 
     /** Returns the runs of the new index. */
-    List<RunRef> copy(Manifest backup) {
+    List<RunRef> copy(BackupManifest backup) {
         Snapshot files = backup.image().files();
         LongConsumer done = copier.meter().begin("Copying them for the new backup", files.liveFiles(), "files");
         // A backup without data files names no index, although earlier ones may have copies of its paths.

@@ -39,17 +39,17 @@ record EarlierBackups(
     private static final Logger LOG = LoggerFactory.getLogger(EarlierBackups.class);
 
     /** Returns a sentence for each backup that stays damaged, unless another holds as much of the same version. */
-    List<String> mend(Manifest checked) {
+    List<String> mend(BackupManifest checked) {
         List<String> problems = new ArrayList<>();
         Map<BackupSummary.Subject, Long> fewestMissing = new HashMap<>();
         fewestMissing.put(BackupSummary.of(0, checked).subject(), checked.missingFiles());
         long[] numbers = folder.backups().toArray();
         LongConsumer done = copier.meter().begin("Checking the earlier backups", numbers.length, "backups");
-        Manifest whole = checked;
+        BackupManifest whole = checked;
         for (long number : numbers) {
             boolean isCovered = false;
             try {
-                Manifest manifest = folder.manifest(number);
+                BackupManifest manifest = folder.manifest(number);
                 if (manifest.generation() != folder.generation()) {
                     // It is being dropped.
                     continue;
@@ -84,7 +84,7 @@ record EarlierBackups(
     }
 
     /** Returns the name of an object that stays damaged although the entries can be recovered, or null. */
-    private @Nullable String mendRuns(Manifest manifest, Manifest whole) {
+    private @Nullable String mendRuns(BackupManifest manifest, BackupManifest whole) {
         Storage storage = folder.storage();
         TableImage image = manifest.image();
         try {
@@ -106,7 +106,7 @@ record EarlierBackups(
         }
     }
 
-    private void mendFiles(Manifest manifest, Manifest whole) {
+    private void mendFiles(BackupManifest manifest, BackupManifest whole) {
         Storage storage = folder.storage();
         if (!manifest.hasDataFiles()) {
             return;

@@ -22,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Tells from the log what has become of some paths' entries between the last backup and {@code image}. A compaction
  * moves an entry to another run, which then no longer shows whose file a copy is.
  */
-record EntriesSince(@Nullable Manifest last, Storage backups, TableImage image, StoredLog log) {
+record EntriesSince(@Nullable BackupManifest last, Storage backups, TableImage image, StoredLog log) {
     enum Fate {
         /** It is the entry whose file was copied. */
         KEPT,
@@ -56,7 +56,7 @@ record EntriesSince(@Nullable Manifest last, Storage backups, TableImage image, 
     }
 
     /** Returns whether the log still has them all. */
-    private boolean noteCommits(Manifest backup, KeyBatch paths, Map<String, Fate> fates) {
+    private boolean noteCommits(BackupManifest backup, KeyBatch paths, Map<String, Fate> fates) {
         try {
             return log.forEachCommitBetween(backup.image(), image, commit -> note(commit, paths, fates));
         } catch (CorruptException cleanedUpOrDamaged) {
@@ -65,7 +65,7 @@ record EntriesSince(@Nullable Manifest last, Storage backups, TableImage image, 
     }
 
     /** Only a commit changes an entry's date. */
-    private Map<String, Fate> redatedSince(Manifest backup, KeyBatch paths) {
+    private Map<String, Fate> redatedSince(BackupManifest backup, KeyBatch paths) {
         Map<String, Long> then = datesIn(backup.image(), paths);
         Map<String, Fate> fates = new HashMap<>();
         datesIn(image, paths)
@@ -81,7 +81,7 @@ record EntriesSince(@Nullable Manifest last, Storage backups, TableImage image, 
         return dates;
     }
 
-    private Map<String, Integer> checksumsIn(Manifest backup, KeyBatch paths) {
+    private Map<String, Integer> checksumsIn(BackupManifest backup, KeyBatch paths) {
         Map<String, Copy> copies = new HashMap<>();
         backups.openWhole(backup.index()).forEach(run -> find(run, paths, row -> copies.put(row.path(), Copy.at(row))));
         Map<String, Integer> checksums = new HashMap<>();

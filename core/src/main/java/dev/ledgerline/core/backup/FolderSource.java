@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table's own folder: in a snapshot, in a copy that was made by hand, or in the store that is being served. */
-record FolderSource(String location, StoredLog log, TableImage image, DataFolders data) implements Source {
+record FolderSource(String location, StoredLog log, TableImage image, DataFolders data) implements RecoverySource {
     /** The log's newest version, if the log is whole, or else {@code version}. */
     static FolderSource of(Sources.LogIn place, @Nullable Long version, Copier copier) {
         Store folder = place.folder();

@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The caller's side of one recovery: checks a {@link Source} while it copies it into the folder that the
+ * The caller's side of one recovery: checks a {@link RecoverySource} while it copies it into the folder that the
  * {@linkplain Recoveries coordinators} choose. Nothing names that folder until they publish it, and a repeat goes on in
  * it. Not thread-safe.
  */
@@ -106,7 +106,7 @@ public final class Recover {
             Function<String, RecoveryInfo> publish) {
         Sources sources = new Sources(copier, options);
         Sources.Candidate chosen = sources.find(from, name);
-        try (Source source = sources.open(chosen)) {
+        try (RecoverySource source = sources.open(chosen)) {
             RecoveryInfo target =
                     begin.apply(new RecoveryRequest(identityOf(source), options.replace(), options.discard()));
             if (!sources.find(from, name).address().equals(chosen.address())) {
@@ -125,20 +125,20 @@ public final class Recover {
     }
 
     /** A table's version that was asked for by number gives up later commits, so it shares no folder with its newest. */
-    private String identityOf(Source source) {
+    private String identityOf(RecoverySource source) {
         TableImage image = source.image();
         return String.join(" ", source.location(), image.tableId(), "" + image.version(), "" + image.timeMillis())
                 + (source instanceof FolderSource && options.version() != null ? Intent.BY_NUMBER : "");
     }
 
-    private boolean isServedTable(Source source, RecoveryInfo target) {
+    private boolean isServedTable(RecoverySource source, RecoveryInfo target) {
         return source instanceof FolderSource
                 && options.version() == null
                 && target.formerLocation() != null
                 && copier.open(target.formerLocation()).location().equals(source.location());
     }
 
-    private void fill(Store folder, Store logFolder, Source source, boolean isServedTable) {
+    private void fill(Store folder, Store logFolder, RecoverySource source, boolean isServedTable) {
         if (Intent.in(logFolder) == null) {
             throw LedgerlineException.badRequest("The coordinators keep the table in " + folder.location()
                     + ", but this machine does not see it there. Run the command where it does.");
@@ -174,7 +174,7 @@ public final class Recover {
         }
     }
 
-    private void copyFiles(Source source, Store folder) {
+    private void copyFiles(RecoverySource source, Store folder) {
         Snapshot files = source.filesToCopy(options.allowsMissing());
         tally.leftOut(source.image().files().liveFiles() - files.liveFiles());
         LongConsumer done = copier.meter().begin("Copying the data files", files.liveFiles(), "files");
@@ -192,7 +192,7 @@ public final class Recover {
         }
     }
 
-    private void copy(Source.@Nullable Original original, Store folder, String path) {
+    private void copy(RecoverySource.@Nullable Original original, Store folder, String path) {
         if (original == null) {
             tally.leftOut(1);
         } else if (Names.isValid(path) && folder.size(path) >= 0) {
@@ -213,7 +213,7 @@ public final class Recover {
         }
     }
 
-    private void requireSame(Source.Original original, StoredFile copy) {
+    private void requireSame(RecoverySource.Original original, StoredFile copy) {
         if (!copy.isThere()) {
             throw new StaleCopy(copy.location());
         }
@@ -230,7 +230,7 @@ public final class Recover {
     }
 
     /** Null if the name was taken. */
-    private @Nullable Integer copySound(Source.Original original, Store folder, String path) {
+    private @Nullable Integer copySound(RecoverySource.Original original, Store folder, String path) {
         Integer checksum = original.checksum();
         try {
             return original.file().copyTo(folder, path, copier.check(), checksum);
@@ -244,7 +244,7 @@ public final class Recover {
     }
 
     /** Writes the live entries as new runs, one window of arrival each, in which no file is an imported one. All counts as of slot 0. */
-    private TableImage rewrite(Source source, Storage target) {
+    private TableImage rewrite(RecoverySource source, Storage target) {
         TableImage image = source.image();
         Storage from = source.storage();
         long files = image.files().liveFiles();

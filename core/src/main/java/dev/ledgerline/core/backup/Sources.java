@@ -83,7 +83,7 @@ record Sources(Copier copier, Recover.Options options) {
         return found.get(0);
     }
 
-    Source open(Candidate candidate) {
+    RecoverySource open(Candidate candidate) {
         return candidate instanceof Backups backups
                 ? BackupSource.of(backups.folder(), options)
                 : FolderSource.of((LogIn) candidate, options.version(), copier);

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.keyset;
 
-import dev.ledgerline.core.condition.Keys;
 import dev.ledgerline.core.condition.SetColumn;
+import dev.ledgerline.core.condition.SortKeys;
 import dev.ledgerline.core.condition.Staircase.Step;
 import dev.ledgerline.core.index.Section;
 import dev.ledgerline.core.plan.Planner;
@@ -22,7 +22,7 @@ final class BoundsJoin {
     private static final int MOST_TEXTS = 1 << 12;
 
     /** Of the steps that are judged at once. */
-    private static final int MOST_KEY_BYTES = MOST_NUMBERS * 2 * Keys.NUMBER_BYTES;
+    private static final int MOST_KEY_BYTES = MOST_NUMBERS * 2 * SortKeys.NUMBER_BYTES;
 
     /** Those steps as objects, and the planner's copy of them. */
     private static final long MOST_STEPS_BYTES = 5L * MOST_KEY_BYTES;

@@ -50,21 +50,21 @@ final class Entries {
         } else if (entry instanceof Stored.MergeAbandoned old) {
             return new Entry.MergeAbandoned(old.id());
         } else if (entry instanceof Stored.FilesRewritten old) {
-            return new Entry.FilesRewritten(old.inputs(), Layouts.liveRuns(old.outputs()), old.released());
+            return new Entry.FilesRewritten(old.inputs(), LayoutTranslation.liveRuns(old.outputs()), old.released());
         } else if (entry instanceof Stored.RecordsRewritten old) {
             RecordKind shelf = old.shelf() == Stored.Shelf.KEYS ? RecordKind.KEYS : RecordKind.REMOVALS;
-            return new Entry.RecordsRewritten(shelf, old.inputs(), Layouts.datedRuns(old.outputs()));
+            return new Entry.RecordsRewritten(shelf, old.inputs(), LayoutTranslation.datedRuns(old.outputs()));
         } else if (entry instanceof Stored.KeysSaved old) {
-            return new Entry.KeysSaved(old.firstVersion(), old.firstKey(), Layouts.datedRun(old.run()));
+            return new Entry.KeysSaved(old.firstVersion(), old.firstKey(), LayoutTranslation.datedRun(old.run()));
         } else if (entry instanceof Stored.Checkpointed old) {
             return new Entry.Checkpointed(old.version(), old.slot());
         } else if (entry instanceof Stored.Repaired old) {
-            return new Entry.Repaired(Layouts.layout(old.layout()), old.damaged());
+            return new Entry.Repaired(LayoutTranslation.layout(old.layout()), old.damaged());
         } else if (entry instanceof Stored.CleanupAnnounced old) {
             return new Entry.CleanupAnnounced(cleanup(old.cleanup()));
         }
         Stored.Claimed old = (Stored.Claimed) entry;
-        return new Entry.Claimed(old.consumed(), Layouts.claims(old.claims()), old.oldestVersion());
+        return new Entry.Claimed(old.consumed(), LayoutTranslation.claims(old.claims()), old.oldestVersion());
     }
 
     private static Entry commit(Stored.Commit old) {

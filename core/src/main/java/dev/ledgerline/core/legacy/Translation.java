@@ -28,7 +28,7 @@ public final class Translation implements OldFormats {
         } else if (type == TableState.class) {
             return type.cast(root(body.read(Stored.Root.class)));
         } else if (type == Snapshot.class) {
-            return type.cast(Layouts.files(body.read(Stored.Snapshot.class)));
+            return type.cast(LayoutTranslation.files(body.read(Stored.Snapshot.class)));
         } else if (type == MergePlan.class) {
             return type.cast(plan(body.read(Stored.MergePlan.class)));
         } else if (type == SingleUse.Mark.class) {
@@ -61,7 +61,7 @@ public final class Translation implements OldFormats {
                 old.timeMillis(),
                 old.sequencer() == null ? null : Entries.fence(old.sequencer()),
                 old.identity() == null ? null : identity(old.identity()),
-                Layouts.layout(old.layout()),
+                LayoutTranslation.layout(old.layout()),
                 old.merges().stream().map(Entries::merge).toList(),
                 Entries.epochs(old.epochs()),
                 new Upkeep(

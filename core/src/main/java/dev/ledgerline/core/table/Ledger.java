@@ -67,7 +67,7 @@ public final class Ledger implements AutoCloseable {
     private final TableFinder finder;
     private final TableListing listing;
     private final UpkeepSchedule schedule;
-    private final Discovery discovery;
+    private final TableDiscovery discovery;
     private final Spreading spreading;
     private final TableLeases leases;
     private final BallastKeeper ballast;
@@ -111,7 +111,7 @@ public final class Ledger implements AutoCloseable {
         this.migration = new Migration(catalog, finder, names, resources.platform());
         TableShares shares = new TableShares(members, peers);
         this.schedule = new UpkeepSchedule(resources, tables, finder, shares, new ChangeNotes(root));
-        this.discovery = new Discovery(resources.platform(), catalog, tables, members, schedule);
+        this.discovery = new TableDiscovery(resources.platform(), catalog, tables, members, schedule);
         this.spreading = new Spreading(resources.platform(), tables, shares);
         this.leases = new TableLeases(tables, schedule);
         this.ballast = new BallastKeeper(root, resources.platform(), tables);

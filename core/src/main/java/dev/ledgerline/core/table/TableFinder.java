@@ -185,7 +185,7 @@ final class TableFinder {
     /** Opens and reads a few tables. Whoever needs one of them hears what is wrong with it. */
     void loadFirst() {
         try {
-            List<String> names = Discovery.openSome(
+            List<String> names = TableDiscovery.openSome(
                     tables, catalog.names().stream().limit(READ_AT_ONCE).toList(), READ_AT_ONCE);
             resources.cores().forEachBlocking(names.size(), i -> summarize(names.get(i)));
         } catch (LedgerlineException e) {

@@ -71,7 +71,7 @@ public final class ActionParser {
             return;
         }
         int first = afterByteOrderMark(text, start, end);
-        try (JsonParser json = Tokens.JSON.createParser(text, first, end - first)) {
+        try (JsonParser json = JsonTokens.JSON.createParser(text, first, end - first)) {
             requireUtf8(text, first, end);
             if (json.nextToken() != null) {
                 parseEnvelope(json, line);
@@ -117,7 +117,7 @@ public final class ActionParser {
 
     private void parseEnvelope(JsonParser json, long line) throws IOException {
         if (!json.isExpectedStartObjectToken()) {
-            throw badRequest("this is " + Tokens.describe(json) + ", not an action. " + ONE_PER_LINE);
+            throw badRequest("this is " + JsonTokens.describe(json) + ", not an action. " + ONE_PER_LINE);
         }
         int actions = 0;
         for (String kind = json.nextFieldName(); kind != null; kind = json.nextFieldName()) {
@@ -171,7 +171,7 @@ public final class ActionParser {
 
     private void parseFields(JsonParser json, boolean isAdd) throws IOException {
         String kind = isAdd ? "add" : "remove";
-        Tokens.requireObject(json, kind);
+        JsonTokens.requireObject(json, kind);
         seen.clear();
         size = 0;
         modificationTime = 0;
@@ -218,8 +218,8 @@ public final class ActionParser {
 
     private void parseFileField(JsonParser json, ActionField field) throws IOException {
         switch (field) {
-            case SIZE -> size = Tokens.requireCount(json, field.jsonName);
-            case MODIFICATION_TIME -> modificationTime = Tokens.requireCount(json, field.jsonName);
+            case SIZE -> size = JsonTokens.requireCount(json, field.jsonName);
+            case MODIFICATION_TIME -> modificationTime = JsonTokens.requireCount(json, field.jsonName);
             case CHECKSUM -> parseChecksum(json);
             case PARTITION_VALUES -> partitions.parse(json);
             case KEYS -> {
@@ -232,7 +232,7 @@ public final class ActionParser {
     }
 
     private void parseChecksum(JsonParser json) throws IOException {
-        checksum = Tokens.requireCount(json, EntryChecksum.FIELD);
+        checksum = JsonTokens.requireCount(json, EntryChecksum.FIELD);
         if (checksum > EntryChecksum.MAX) {
             throw badRequest("\"crc32c\" is " + checksum + ". Give the file's CRC32C as an unsigned 32-bit number.");
         }
@@ -240,14 +240,15 @@ public final class ActionParser {
 
     private void parsePath(JsonParser json) throws IOException {
         if (!json.hasToken(JsonToken.VALUE_STRING)) {
-            throw badRequest("\"path\" is " + Tokens.describe(json) + ". Write a string in quotes.");
+            throw badRequest("\"path\" is " + JsonTokens.describe(json) + ". Write a string in quotes.");
         }
         PathRules.check(path.set(json));
     }
 
     private void parseDataChange(JsonParser json) throws IOException {
         if (!json.currentToken().isBoolean()) {
-            throw badRequest("\"dataChange\" is " + Tokens.describe(json) + ". Write true or false, without quotes.");
+            throw badRequest(
+                    "\"dataChange\" is " + JsonTokens.describe(json) + ". Write true or false, without quotes.");
         }
         if (!json.getBooleanValue()) {
             flags &= ~RowBatch.DATA_CHANGE;
@@ -256,7 +257,7 @@ public final class ActionParser {
 
     private void parseRoot(JsonParser json) throws IOException {
         if (!json.getText().equals(schema.root) && !Objects.equals(SpareRoot.original(json.getText()), schema.root)) {
-            throw badRequest("\"root\" is " + Tokens.describe(json) + ", but the table "
+            throw badRequest("\"root\" is " + JsonTokens.describe(json) + ", but the table "
                     + (schema.root == null ? "has no root." : "has the root '" + schema.root + "'.")
                     + " Leave it out for a file in the table's own folder.");
         }

@@ -34,7 +34,7 @@ public final class KeyStripper {
         this.line = line;
         this.lengthCheck = lengthCheck;
         try {
-            json = Tokens.JSON.createNonBlockingByteArrayParser();
+            json = JsonTokens.JSON.createNonBlockingByteArrayParser();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

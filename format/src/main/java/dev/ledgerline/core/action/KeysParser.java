@@ -70,7 +70,7 @@ final class KeysParser {
     }
 
     private Place begin(JsonParser json) {
-        Tokens.requireObject(json, "keys");
+        JsonTokens.requireObject(json, "keys");
         seen.clear();
         return Place.COLUMNS;
     }
@@ -98,7 +98,8 @@ final class KeysParser {
         }
         seen.set(leaf);
         if (!kind.isStructStart()) {
-            throw refusal("are " + Tokens.describe(json) + ". Write a list of the file's values, such as [17,90211].");
+            throw refusal(
+                    "are " + JsonTokens.describe(json) + ". Write a list of the file's values, such as [17,90211].");
         }
         return kind == JsonToken.START_ARRAY ? Place.VALUES : Place.COMPACT;
     }
@@ -180,7 +181,7 @@ final class KeysParser {
     }
 
     private LedgerlineException wrongValue(JsonParser json) throws IOException {
-        return refusal("hold " + Tokens.describe(json) + ". Write "
+        return refusal("hold " + JsonTokens.describe(json) + ". Write "
                 + (isText ? "strings of valid Unicode, in quotes." : "whole numbers of up to 64 bits."));
     }
 

@@ -45,7 +45,7 @@ final class PartitionParser {
     }
 
     void parse(JsonParser json) throws IOException {
-        Tokens.requireObject(json, "partitionValues");
+        JsonTokens.requireObject(json, "partitionValues");
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             Column column = partitions.find(name);
             if (column == null) {
@@ -103,7 +103,7 @@ final class PartitionParser {
             values.string(token.bytes, 0, token.byteCount);
         } catch (IllegalArgumentException e) {
             throw badRequest("the partition value of the " + column.field.type() + " column '" + column.path + "' is "
-                    + Tokens.describe(json) + ". " + e.getMessage());
+                    + JsonTokens.describe(json) + ". " + e.getMessage());
         }
     }
 }

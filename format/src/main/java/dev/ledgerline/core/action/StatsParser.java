@@ -55,7 +55,7 @@ final class StatsParser {
             return;
         }
         token.set(json);
-        try (JsonParser inner = Tokens.JSON.createParser(token.chars, token.start, token.length())) {
+        try (JsonParser inner = JsonTokens.JSON.createParser(token.chars, token.start, token.length())) {
             if (inner.nextToken() != null && !inner.hasToken(JsonToken.VALUE_NULL)) {
                 parseObject(inner);
             }
@@ -66,7 +66,7 @@ final class StatsParser {
     }
 
     private void parseObject(JsonParser json) throws IOException {
-        Tokens.requireObject(json, "stats");
+        JsonTokens.requireObject(json, "stats");
         nullCounts.clear();
         besideLostBounds.clear();
         hasBounds = false;
@@ -110,15 +110,15 @@ final class StatsParser {
         if (counts.isPresent(slots.row())) {
             throw badRequest("\"numRecords\" appears twice.");
         }
-        if (fromDeltaLog && Tokens.count(json) < 0) {
+        if (fromDeltaLog && JsonTokens.count(json) < 0) {
             json.skipChildren();
         } else {
-            counts.set(slots.row(), Tokens.requireCount(json, "numRecords"));
+            counts.set(slots.row(), JsonTokens.requireCount(json, "numRecords"));
         }
     }
 
     private void parseSection(JsonParser json, Section section) throws IOException {
-        Tokens.requireObject(json, section.jsonName);
+        JsonTokens.requireObject(json, section.jsonName);
         parseGroup(json, schema.columns, section);
     }
 
@@ -185,14 +185,14 @@ final class StatsParser {
         } catch (IllegalArgumentException e) {
             if (!fromDeltaLog) {
                 throw badRequest(section.jsonName + " of the " + leaf.field.type() + " column '" + leaf.path + "' is "
-                        + Tokens.describe(json) + ". " + e.getMessage());
+                        + JsonTokens.describe(json) + ". " + e.getMessage());
             }
             json.skipChildren();
         }
     }
 
     private void parseNullCount(JsonParser json, LongVector counts) throws IOException {
-        long count = Tokens.count(json);
+        long count = JsonTokens.count(json);
         if (count < 0) {
             throw new IllegalArgumentException("Write a whole number of zero or more.");
         }

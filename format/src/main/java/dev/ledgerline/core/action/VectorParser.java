@@ -16,7 +16,7 @@ final class VectorParser {
     private VectorParser() {}
 
     static DeletionVector parse(JsonParser json) throws IOException {
-        Tokens.requireObject(json, ActionField.DELETION_VECTOR.jsonName);
+        JsonTokens.requireObject(json, ActionField.DELETION_VECTOR.jsonName);
         String type = "";
         String text = "";
         long size = 0;
@@ -26,8 +26,8 @@ final class VectorParser {
             switch (name) {
                 case "storageType" -> type = json.getText();
                 case "pathOrInlineDv" -> text = json.getText();
-                case "sizeInBytes" -> size = Tokens.requireCount(json, name);
-                case "cardinality" -> cardinality = Tokens.requireCount(json, name);
+                case "sizeInBytes" -> size = JsonTokens.requireCount(json, name);
+                case "cardinality" -> cardinality = JsonTokens.requireCount(json, name);
                 default -> {}
             }
             json.skipChildren();

@@ -120,7 +120,7 @@ public final class IndexMerger {
 
     private void mergeRange(List<Piece> pieces, long firstHash, long endHash, KeyOutput out) {
         List<Piece> queue = new ArrayList<>(pieces);
-        try (Scratch scratch = new Scratch(resources)) {
+        try (ScratchIndexes scratch = new ScratchIndexes(resources)) {
             while (fitting(queue) < queue.size()) {
                 List<Piece> group = queue.subList(0, fitting(queue));
                 KeyIndex merged = scratch.write(column, spill -> pass(group, firstHash, endHash, spill));

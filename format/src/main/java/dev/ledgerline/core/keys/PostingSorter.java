@@ -42,7 +42,7 @@ public final class PostingSorter implements AutoCloseable {
 
     private final Resources resources;
     private final Use use;
-    private final Scratch scratch;
+    private final ScratchIndexes scratch;
     private final SortedMap<Integer, Column> columns = new TreeMap<>();
     private @Nullable Reservation memory;
     private long heldBytes;
@@ -50,7 +50,7 @@ public final class PostingSorter implements AutoCloseable {
     public PostingSorter(Resources resources, Use use) {
         this.resources = resources;
         this.use = use;
-        this.scratch = new Scratch(resources);
+        this.scratch = new ScratchIndexes(resources);
     }
 
     /** Takes some or all of a row's keys, as hashes of {@link KeyHash#BYTES} each, in any order. There may be none. */

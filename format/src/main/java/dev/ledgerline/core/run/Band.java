@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.function.Function;
 /** Streams that are stored together in tiles, each with a vector that it is read into or written from. */
 public final class Band {
     /** Above the bands of all columns. */
-    public static final int OF_VECTORS = 1 + StreamId.MAX_COLUMNS / Layout.BAND_COLUMNS;
+    public static final int OF_VECTORS = 1 + StreamId.MAX_COLUMNS / RunFormat.BAND_COLUMNS;
 
     public final int number;
     public final List<StreamId> streams;
@@ -34,7 +34,9 @@ public final class Band {
     /** What a plan never prints has a band of its own, so that pruning by partition reads little. */
     public static int numberOf(StreamId stream) {
         boolean isPrinted = stream.role().isOfLeaf() || stream.role() == StreamId.Role.NUM_RECORDS;
-        return isPrinted ? 1 + stream.column() / Layout.BAND_COLUMNS : stream.equals(StreamId.VECTORS) ? OF_VECTORS : 0;
+        return isPrinted
+                ? 1 + stream.column() / RunFormat.BAND_COLUMNS
+                : stream.equals(StreamId.VECTORS) ? OF_VECTORS : 0;
     }
 
     /** Groups streams, given in the order of their codes, into bands. */

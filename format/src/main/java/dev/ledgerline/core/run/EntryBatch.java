@@ -2,7 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.ValueDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,7 +69,7 @@ public final class EntryBatch {
 
     /** The entry's place in {@link #partitionValues}. */
     public int partitionId(int entry) {
-        return partitionsAndFlags[entry] >>> Layout.FLAG_BITS;
+        return partitionsAndFlags[entry] >>> RunFormat.FLAG_BITS;
     }
 
     /** The distinct partition values as JSON text. It is the same object, with other content, after {@link #clear}. */
@@ -194,7 +194,7 @@ public final class EntryBatch {
         rows[count] = row;
         sizes[count] = size;
         modificationTimes[count] = modificationTime;
-        partitionsAndFlags[count] = partitionId << Layout.FLAG_BITS | flags;
+        partitionsAndFlags[count] = partitionId << RunFormat.FLAG_BITS | flags;
         pathOffsets[++count] = at + pathLength;
         return at;
     }

@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.MalformedException;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.ShortBytes;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
@@ -134,7 +134,7 @@ public final class EntryCursor {
 
     /** This row's place in {@link #partitionDictionary()}. */
     public int partitionId() {
-        int id = partitionAndFlags >>> Layout.FLAG_BITS;
+        int id = partitionAndFlags >>> RunFormat.FLAG_BITS;
         if (!partitionDictionary().isPresent(id)) {
             throw part().object.corrupt("a row's partition values are not in its dictionary");
         }
@@ -195,14 +195,14 @@ public final class EntryCursor {
         }
         Part part = current.part();
         PageIndex pages = current.pages();
-        int number = (target - part.firstRow()) / Layout.PAGE_ROWS;
+        int number = (target - part.firstRow()) / RunFormat.PAGE_ROWS;
         if (chosenRows != null && !sections.holds(part.object, pages.offset(number), pages.length(number))) {
             int last = lastPageToRead(current, number, chosenRows);
             sections.fill(part.object, pages.offset(number), pages.bytesThrough(number, last));
         }
         page = sections.open(part.object, pages.offset(number), pages.length(number), pages.bytesAfter(number));
-        row = part.firstRow() + number * Layout.PAGE_ROWS - 1;
-        pageEndRow = part.firstRow() + Math.min(part.rows(), (number + 1) * Layout.PAGE_ROWS);
+        row = part.firstRow() + number * RunFormat.PAGE_ROWS - 1;
+        pageEndRow = part.firstRow() + Math.min(part.rows(), (number + 1) * RunFormat.PAGE_ROWS);
         pathLength = 0;
         modificationTime = 0;
     }
@@ -212,11 +212,11 @@ public final class EntryCursor {
         Part part = open.part();
         int pageBytes = Math.max(1, open.pages().length(first));
         int stride = 1 + SectionReader.SHORT_STEP_BYTES / pageBytes;
-        int furthest = Math.min(first + LONGEST_READ_BYTES / pageBytes - 1, first | (Layout.SEGMENT_PAGES - 1));
+        int furthest = Math.min(first + LONGEST_READ_BYTES / pageBytes - 1, first | (RunFormat.SEGMENT_PAGES - 1));
         int last = first;
         while (last < furthest) {
-            int endRow = Math.min(part.rows(), (Math.min(furthest, last + stride) + 1) * Layout.PAGE_ROWS);
-            int wanted = (rows.lastBelow(part.firstRow() + endRow) - part.firstRow()) / Layout.PAGE_ROWS;
+            int endRow = Math.min(part.rows(), (Math.min(furthest, last + stride) + 1) * RunFormat.PAGE_ROWS);
+            int wanted = (rows.lastBelow(part.firstRow() + endRow) - part.firstRow()) / RunFormat.PAGE_ROWS;
             if (wanted <= last || open.pages().bytesThrough(first, wanted) > 2 * LONGEST_READ_BYTES) {
                 break;
             }
@@ -305,7 +305,7 @@ public final class EntryCursor {
     private void decodePath() {
         int prefix = page.readCount(pathLength);
         int suffix = page.readCount(pathLength - prefix);
-        int middle = page.readCount(Layout.MAX_PATH_BYTES - prefix - suffix);
+        int middle = page.readCount(RunFormat.MAX_PATH_BYTES - prefix - suffix);
         int length = prefix + middle + suffix;
         int replaced = prefix < pathLength ? path[prefix] & 0xFF : -1;
         if (length != pathLength) {

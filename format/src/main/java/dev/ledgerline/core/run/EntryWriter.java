@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.BytesVector;
 import dev.ledgerline.core.run.codec.Hashes;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Limits;
 import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.ShortBytes;
 import dev.ledgerline.core.run.codec.ValueDictionary;
 import dev.ledgerline.core.run.codec.VectorEncoder;
@@ -53,7 +53,7 @@ public final class EntryWriter {
     }
 
     public boolean isFull() {
-        return rows == Layout.PART_ROWS || partitions.values().dataBytes > FULL_DICTIONARY_BYTES;
+        return rows == RunFormat.PART_ROWS || partitions.values().dataBytes > FULL_DICTIONARY_BYTES;
     }
 
     /** Starts a row; {@link #endRow} follows. */
@@ -66,7 +66,7 @@ public final class EntryWriter {
                     + "' follows '" + new String(lastPath.bytes, 0, lastPath.size, UTF_8) + "'");
         }
         int suffix = 0;
-        if (rows % Layout.PAGE_ROWS == 0) {
+        if (rows % RunFormat.PAGE_ROWS == 0) {
             beginPage(path, offset, length, prefix + 1);
             prefix = 0;
         } else {
@@ -86,9 +86,9 @@ public final class EntryWriter {
         int partition = partitions.idOf(partitionTexts.data, partitionTexts.starts[text], partitionTexts.lengths[text]);
         pages.writeVarint(size);
         pages.writeZigzag(modificationTime - lastModificationTime);
-        pages.writeVarint(partition << Layout.FLAG_BITS | (flags & RowBatch.ALL_FLAGS));
+        pages.writeVarint(partition << RunFormat.FLAG_BITS | (flags & RowBatch.ALL_FLAGS));
         lastModificationTime = modificationTime;
-        if (++rows % Layout.SEGMENT_ROWS == 0) {
+        if (++rows % RunFormat.SEGMENT_ROWS == 0) {
             endSegment();
         }
     }

@@ -4,8 +4,8 @@ import static dev.ledgerline.core.run.codec.Checks.check;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.Arrays;
 
 /** Where some sections lie. A length includes the section's checksum, and is zero where there is no section. */
@@ -101,7 +101,7 @@ final class Extents implements Retained {
         Extents extents = new Extents(count);
         long end = 0;
         for (int i = 0; i < count; i++) {
-            int length = in.readCount(Layout.MAX_SECTION_BYTES);
+            int length = in.readCount(RunFormat.MAX_SECTION_BYTES);
             if (length > 0) {
                 extents.set(i, end + in.readZigzag(), length);
                 end = extents.offsets[i] + length;

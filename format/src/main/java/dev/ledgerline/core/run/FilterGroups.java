@@ -5,7 +5,7 @@ import dev.ledgerline.core.disk.LocalFolder;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.memory.Reservation;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * are written anew once searches have spent as much on its other runs as that costs. Thread-safe.
  */
 public final class FilterGroups {
-    private static final int FEWEST_ROWS = Layout.SEGMENT_ROWS / 2;
+    private static final int FEWEST_ROWS = RunFormat.SEGMENT_ROWS / 2;
     private static final int[] TIER_LIMITS_ROWS = {1 << 17, 1 << 21};
 
     /** Asking fewer by themselves costs no more than a group's one read. */
@@ -122,7 +122,7 @@ public final class FilterGroups {
                 .toList();
         members.addAll(joining);
         long filters = members.stream()
-                .mapToLong(run -> Layout.groups(run.rows(), Layout.SEGMENT_ROWS))
+                .mapToLong(run -> RunFormat.groups(run.rows(), RunFormat.SEGMENT_ROWS))
                 .sum();
         long spent = joining.stream().mapToLong(this::avoidableProbes).sum();
         if (joining.size() < FEWEST_NEW_RUNS || spent < PROBES_PER_COPIED_FILTER * filters) {

@@ -3,8 +3,8 @@ package dev.ledgerline.core.run;
 import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.KeyFilter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -81,7 +81,8 @@ final class FilterInterleaver {
 
     static long memoryBytesFor(int runs) {
         long segments = FEWEST_NEW_SEGMENTS + (NEW_SEGMENTS_PER_REPEATED + 2L) * runs;
-        return 2 * WRITTEN_AT_ONCE_BYTES + segments * (KeyFilter.bytesFor(Layout.SEGMENT_ROWS) + Layout.MAX_PATH_BYTES);
+        return 2 * WRITTEN_AT_ONCE_BYTES
+                + segments * (KeyFilter.bytesFor(RunFormat.SEGMENT_ROWS) + RunFormat.MAX_PATH_BYTES);
     }
 
     /**

@@ -4,8 +4,8 @@ import static dev.ledgerline.core.run.codec.Checks.check;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import dev.ledgerline.core.run.lookup.KeyZones;
 import java.util.Arrays;
@@ -51,7 +51,7 @@ public final class Footer implements Retained {
     }
 
     Footer(int[] zoneStarts, KeyZones keys, int[] streamCodes, Extents sections, int leadingSections) {
-        this(Layout.VERSION, zoneStarts, keys, streamCodes, sections, leadingSections, Strips.NONE);
+        this(RunFormat.VERSION, zoneStarts, keys, streamCodes, sections, leadingSections, Strips.NONE);
     }
 
     Footer(
@@ -165,11 +165,12 @@ public final class Footer implements Retained {
     }
 
     static Footer readFrom(ByteSource in, int version, boolean isManifest) {
-        int[] zoneStarts = readAscending(in, Layout.MAX_PARTS + 1, isManifest ? Layout.PART_ROWS : Layout.BLOCK_ROWS);
+        int[] zoneStarts =
+                readAscending(in, RunFormat.MAX_PARTS + 1, isManifest ? RunFormat.PART_ROWS : RunFormat.BLOCK_ROWS);
         int zones = zoneStarts.length - 1;
         check(zones > 0 && zoneStarts[0] == 0, "there are no rows");
-        check(isManifest || zoneStarts[zones] <= Layout.PART_ROWS, "a part has too many rows");
-        int keyZones = isManifest ? zones : Layout.groups(zoneStarts[zones], Layout.SEGMENT_ROWS);
+        check(isManifest || zoneStarts[zones] <= RunFormat.PART_ROWS, "a part has too many rows");
+        int keyZones = isManifest ? zones : RunFormat.groups(zoneStarts[zones], RunFormat.SEGMENT_ROWS);
         KeyZones keys = KeyZones.readFrom(in, keyZones);
         int[] streamCodes = readAscending(in, in.remaining(), Integer.MAX_VALUE);
         int leading = isManifest ? zones : PartSections.leading(keyZones);

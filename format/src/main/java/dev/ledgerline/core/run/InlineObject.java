@@ -2,8 +2,8 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -43,7 +43,7 @@ final class InlineObject extends RunObject {
             throw corrupt("a section lies past its end");
         }
         int end = (int) offset + length;
-        if (end - Layout.CHECKSUM_BYTES <= bytes.length - ByteSource.SLACK_BYTES) {
+        if (end - RunFormat.CHECKSUM_BYTES <= bytes.length - ByteSource.SLACK_BYTES) {
             into.wrap(bytes, (int) offset, end);
         } else {
             into.wrap(Arrays.copyOfRange(bytes, (int) offset, end + ByteSource.SLACK_BYTES), 0, length);

@@ -4,8 +4,8 @@ import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.BytesVector;
 import dev.ledgerline.core.run.codec.Hashes;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.run.lookup.KeyFilter;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ final class InterleavedFilters {
     @SuppressWarnings("ArrayRecordComponent")
     record Zone(long offset, short[] runs) {
         int lineBytes() {
-            return runs.length * KeyFilter.BUCKET_BYTES + Layout.CHECKSUM_BYTES;
+            return runs.length * KeyFilter.BUCKET_BYTES + RunFormat.CHECKSUM_BYTES;
         }
     }
 
@@ -50,7 +50,7 @@ final class InterleavedFilters {
     }
 
     static int checksum(byte[] line, int start, int length, long offsetInFile) {
-        return Layout.checksum(line, start, length) ^ (int) Hashes.fold(offsetInFile);
+        return RunFormat.checksum(line, start, length) ^ (int) Hashes.fold(offsetInFile);
     }
 
     /** The run's place in what {@link #narrow} returns, or -1. */
@@ -106,7 +106,7 @@ final class InterleavedFilters {
 
     private boolean read(Zone zone, int number, ByteSink line) {
         int length = zone.lineBytes();
-        int checked = length - Layout.CHECKSUM_BYTES;
+        int checked = length - RunFormat.CHECKSUM_BYTES;
         long offset = zone.offset() + (long) number * length;
         line.reserve(length);
         return file.read(offset, line.bytes, 0, length)

@@ -2,7 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.BytesVector;
 import dev.ledgerline.core.run.codec.Hashes;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.Hits;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.run.lookup.KeyFilter;
@@ -193,7 +193,7 @@ final class KeyFinder {
         if (run.ref().isInline()) {
             return true;
         }
-        long filterBytes = (long) (run.rows() / Layout.SEGMENT_ROWS) * KeyFilter.bytesFor(Layout.SEGMENT_ROWS);
+        long filterBytes = (long) (run.rows() / RunFormat.SEGMENT_ROWS) * KeyFilter.bytesFor(RunFormat.SEGMENT_ROWS);
         int odds = READS_PER_KEPT_FILTER * part.segments().zones();
         return mayKeepFilters
                 && filterBytes <= part.object.cacheBytes() / LARGEST_KEPT_SHARE_OF_CACHE
@@ -217,7 +217,7 @@ final class KeyFinder {
     private boolean searchKeysForRows(Part part, int segment, int from, int to) {
         int firstRow = pageStart(part, segment, from);
         int endRow = Math.min(
-                pageStart(part, segment, to - 1) + Layout.PAGE_ROWS,
+                pageStart(part, segment, to - 1) + RunFormat.PAGE_ROWS,
                 part.segmentFirstRow(segment) + part.segmentRows(segment));
         if (to - from <= (endRow - firstRow) * PROBES_PER_SEARCH) {
             return false;

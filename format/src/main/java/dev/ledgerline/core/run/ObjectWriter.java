@@ -1,8 +1,8 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Limits;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Upload;
@@ -85,7 +85,7 @@ final class ObjectWriter implements AutoCloseable {
         new Footer.Identity(footer.version(), run, part).writeTo(buffer);
         footer.writeTo(encoder, buffer);
         buffer.writeInt(buffer.size - sectionStart + Footer.TRAILER_BYTES);
-        buffer.writeInt(Layout.MAGIC);
+        buffer.writeInt(RunFormat.MAGIC);
         int length = seal(0);
         if (mayStayInline && upload == null && buffer.size <= inlineLimitBytes) {
             return new Written(offset, length, Arrays.copyOf(buffer.bytes, buffer.size));
@@ -102,7 +102,7 @@ final class ObjectWriter implements AutoCloseable {
     }
 
     private int seal(int salt) {
-        buffer.writeInt(Layout.checksum(buffer.bytes, sectionStart, buffer.size - sectionStart) ^ salt);
+        buffer.writeInt(RunFormat.checksum(buffer.bytes, sectionStart, buffer.size - sectionStart) ^ salt);
         int length = buffer.size - sectionStart;
         Limits.checkSection(length);
         return length;

@@ -2,7 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.disk.SlowReads;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -23,7 +23,8 @@ public final class PageIn {
             int part = run.partOf(row);
             int first = run.partFirstRow(part);
             int end = first
-                    + Math.min(run.partRows(part), ((row - first) / Layout.SEGMENT_ROWS + 1) * Layout.SEGMENT_ROWS);
+                    + Math.min(
+                            run.partRows(part), ((row - first) / RunFormat.SEGMENT_ROWS + 1) * RunFormat.SEGMENT_ROWS);
             CachedObject copy = run.object(part).cached();
             if (copy != null && copy.isKept()) {
                 segments.add(new Segment(run, part, rows, row, end, copy));
@@ -40,10 +41,10 @@ public final class PageIn {
         Part part = segment.run.part(segment.part);
         PageIndex pages = part.pageIndex();
         for (long row = segment.firstRow; row >= 0 && row < segment.endRow; ) {
-            int page = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
+            int page = ((int) row - part.firstRow()) / RunFormat.PAGE_ROWS;
             byte[] bytes = new byte[pages.length(page)];
             segment.copy.readKept(pages.offset(page), bytes, 0, bytes.length);
-            row = segment.rows.nextValue(part.firstRow() + (page + 1) * Layout.PAGE_ROWS);
+            row = segment.rows.nextValue(part.firstRow() + (page + 1) * RunFormat.PAGE_ROWS);
         }
     }
 }

@@ -2,15 +2,15 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.Arrays;
 
 /** Where a part's entry pages lie. The pages of a segment follow one another. */
 final class PageIndex implements Retained {
-    private static final int LONGEST_PAGE_BYTES = Layout.PAGE_ROWS * (Layout.MAX_PATH_BYTES + 64);
+    private static final int LONGEST_PAGE_BYTES = RunFormat.PAGE_ROWS * (RunFormat.MAX_PATH_BYTES + 64);
 
-    private final long[] segmentOffsets = new long[Layout.PART_ROWS / Layout.SEGMENT_ROWS];
+    private final long[] segmentOffsets = new long[RunFormat.PART_ROWS / RunFormat.SEGMENT_ROWS];
     /** Where each page ends, counted from the start of its segment. */
     private int[] ends;
 
@@ -25,14 +25,14 @@ final class PageIndex implements Retained {
             ends = Arrays.copyOf(ends, pages * 2);
         }
         if (startsSegment(pages)) {
-            segmentOffsets[pages / Layout.SEGMENT_PAGES] = offset;
+            segmentOffsets[pages / RunFormat.SEGMENT_PAGES] = offset;
         }
         ends[pages] = start(pages) + length;
         pages++;
     }
 
     long offset(int page) {
-        return segmentOffsets[page / Layout.SEGMENT_PAGES] + start(page);
+        return segmentOffsets[page / RunFormat.SEGMENT_PAGES] + start(page);
     }
 
     int length(int page) {
@@ -41,7 +41,7 @@ final class PageIndex implements Retained {
 
     /** The bytes of the pages that follow this one in its segment. */
     int bytesAfter(int page) {
-        return ends[Math.min(pages - 1, page | (Layout.SEGMENT_PAGES - 1))] - ends[page];
+        return ends[Math.min(pages - 1, page | (RunFormat.SEGMENT_PAGES - 1))] - ends[page];
     }
 
     /** The bytes from the start of one page to the end of another in the same segment. */
@@ -54,7 +54,7 @@ final class PageIndex implements Retained {
     }
 
     private static boolean startsSegment(int page) {
-        return page % Layout.SEGMENT_PAGES == 0;
+        return page % RunFormat.SEGMENT_PAGES == 0;
     }
 
     @Override

@@ -2,8 +2,8 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.lookup.KeyFilter;
 import dev.ledgerline.core.run.lookup.KeyZones;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #MAX_BLOCK_ROWS} apart. Rows are numbered as in the run. Thread-safe.
  */
 public final class Part {
-    public static final int MAX_ROWS = Layout.PART_ROWS;
-    public static final int MAX_BLOCK_ROWS = Layout.BLOCK_ROWS;
+    public static final int MAX_ROWS = RunFormat.PART_ROWS;
+    public static final int MAX_BLOCK_ROWS = RunFormat.BLOCK_ROWS;
 
     final RunObject object;
     public final Footer footer;
@@ -172,7 +172,7 @@ public final class Part {
         int segments = segments().zones();
         PageIndex pages = pageIndex();
         for (int segment = 0; segment < segments; segment++) {
-            int page = segment * Layout.SEGMENT_PAGES;
+            int page = segment * RunFormat.SEGMENT_PAGES;
             visitor.accept(pages.offset(page), (long) pages.length(page) + pages.bytesAfter(page));
         }
         int directories = blockCount() > 1 ? footer.streamCodes().length : 0;
@@ -184,11 +184,11 @@ public final class Part {
     }
 
     int segmentFirstRow(int segment) {
-        return firstRow + segment * Layout.SEGMENT_ROWS;
+        return firstRow + segment * RunFormat.SEGMENT_ROWS;
     }
 
     int segmentRows(int segment) {
-        return Math.min(Layout.SEGMENT_ROWS, rows() - segment * Layout.SEGMENT_ROWS);
+        return Math.min(RunFormat.SEGMENT_ROWS, rows() - segment * RunFormat.SEGMENT_ROWS);
     }
 
     public PartFilters filters() {
@@ -217,17 +217,17 @@ public final class Part {
 
     /** The first row of the only page of a segment that can hold the path. */
     int pageStartFor(int segment, byte[] path, int offset, int length) {
-        int pages = Layout.groups(segmentRows(segment), Layout.PAGE_ROWS);
+        int pages = RunFormat.groups(segmentRows(segment), RunFormat.PAGE_ROWS);
         if (pages == 1) {
             return segmentFirstRow(segment);
         }
         int section = PartSections.pageKeys(segment, segments().zones());
         PageKeys keys = section(section, in -> PageKeys.readFrom(in, pages));
-        return segmentFirstRow(segment) + keys.pageOf(path, offset, length) * Layout.PAGE_ROWS;
+        return segmentFirstRow(segment) + keys.pageOf(path, offset, length) * RunFormat.PAGE_ROWS;
     }
 
     PageIndex pageIndex() {
-        int pages = Layout.groups(rows(), Layout.PAGE_ROWS);
+        int pages = RunFormat.groups(rows(), RunFormat.PAGE_ROWS);
         return section(PartSections.PAGE_INDEX, in -> PageIndex.readFrom(in, pages));
     }
 

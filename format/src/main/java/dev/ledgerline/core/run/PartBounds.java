@@ -5,7 +5,7 @@ import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import dev.ledgerline.core.store.Upload;
 import java.nio.ByteBuffer;
@@ -136,7 +136,7 @@ final class PartBounds implements AutoCloseable {
                     bounds.writeTo(parts.size(), encoder, body);
                     out.write(ByteBuffer.allocate(HEADER_BYTES + body.size)
                             .putInt(body.size)
-                            .putInt(Layout.checksum(body.bytes, 0, body.size) ^ code ^ seed)
+                            .putInt(RunFormat.checksum(body.bytes, 0, body.size) ^ code ^ seed)
                             .put(body.bytes, 0, body.size)
                             .flip());
                 });
@@ -152,10 +152,10 @@ final class PartBounds implements AutoCloseable {
             ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
             spill.read(name, offset, header.array(), 0, HEADER_BYTES);
             int length = header.getInt();
-            spill.requireIntact(length >= 0 && length <= Layout.MAX_SECTION_BYTES);
+            spill.requireIntact(length >= 0 && length <= RunFormat.MAX_SECTION_BYTES);
             byte[] body = new byte[length + ByteSource.SLACK_BYTES];
             spill.read(name, offset + HEADER_BYTES, body, 0, length);
-            spill.requireIntact(header.getInt() == (Layout.checksum(body, 0, length) ^ code ^ seed));
+            spill.requireIntact(header.getInt() == (RunFormat.checksum(body, 0, length) ^ code ^ seed));
             offset += HEADER_BYTES + length;
             ByteSource in = new ByteSource();
             in.wrap(body, 0, length);

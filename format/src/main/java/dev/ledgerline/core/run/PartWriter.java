@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import dev.ledgerline.core.run.lookup.KeyZones;
 import java.util.Arrays;
@@ -59,7 +59,7 @@ public final class PartWriter implements AutoCloseable {
             if (blocks + 1 == blockStarts.length) {
                 blockStarts = Arrays.copyOf(blockStarts, blockStarts.length * 2);
             }
-            blockStarts[blocks + 1] = Math.min(endRow, blockStarts[blocks] + Layout.BLOCK_ROWS);
+            blockStarts[blocks + 1] = Math.min(endRow, blockStarts[blocks] + RunFormat.BLOCK_ROWS);
             blocks++;
         }
     }
@@ -101,7 +101,13 @@ public final class PartWriter implements AutoCloseable {
             codes[stream++] = entry.getKey();
         }
         Footer footer = new Footer(
-                Layout.VERSION, Arrays.copyOf(blockStarts, blocks + 1), keys, codes, sections, leading, tiles.strips());
+                RunFormat.VERSION,
+                Arrays.copyOf(blockStarts, blocks + 1),
+                keys,
+                codes,
+                sections,
+                leading,
+                tiles.strips());
         boolean isOnly = isLast && index == 0;
         ObjectWriter.Written written = out.finish(footer, encoder, isOnly);
         run.add(index, footer, written, isOnly ? Map.of() : tiles.bounds());

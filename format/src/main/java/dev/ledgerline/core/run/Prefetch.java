@@ -2,7 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.store.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,9 +159,9 @@ public final class Prefetch {
     private static void visitEachPage(Part part, RoaringBitmap rows, Extents.Stretches out) {
         PageIndex pages = part.pageIndex();
         for (long row = rows.nextValue(part.firstRow()); row >= 0 && part.contains((int) row); ) {
-            int page = ((int) row - part.firstRow()) / Layout.PAGE_ROWS;
+            int page = ((int) row - part.firstRow()) / RunFormat.PAGE_ROWS;
             out.accept(pages.offset(page), pages.length(page));
-            row = rows.nextValue(part.firstRow() + (page + 1) * Layout.PAGE_ROWS);
+            row = rows.nextValue(part.firstRow() + (page + 1) * RunFormat.PAGE_ROWS);
         }
     }
 

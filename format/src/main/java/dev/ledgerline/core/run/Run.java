@@ -2,7 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.keys.KeyIndex;
 import dev.ledgerline.core.keys.RunKeys;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.Hits;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.run.lookup.KeyZones;
@@ -136,7 +136,7 @@ public final class Run {
         int section = parts.sectionOf(stream);
         return section < 0
                 ? Bounds.empty(stream.kind(), partCount())
-                : object(Layout.MANIFEST)
+                : object(RunFormat.MANIFEST)
                         .section(parts, section, in -> Bounds.readFrom(in, stream.kind(), partCount()));
     }
 
@@ -244,7 +244,7 @@ public final class Run {
     Footer manifest() {
         Footer footer = manifest;
         if (footer == null) {
-            RunObject object = object(Layout.MANIFEST);
+            RunObject object = object(RunFormat.MANIFEST);
             footer = ref.footerIn(object);
             if (footer.zones() != partCount()) {
                 throw object.corrupt("it lists " + footer.zones() + " parts where " + partCount() + " are expected");
@@ -255,10 +255,10 @@ public final class Run {
     }
 
     RunObject object(int part) {
-        RunObject object = objects[part - Layout.MANIFEST];
+        RunObject object = objects[part - RunFormat.MANIFEST];
         if (object == null) {
             object = opener.apply(part);
-            objects[part - Layout.MANIFEST] = object;
+            objects[part - RunFormat.MANIFEST] = object;
         }
         return object;
     }

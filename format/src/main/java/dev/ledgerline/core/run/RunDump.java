@@ -4,8 +4,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.keys.KeyObjects;
 import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.lookup.KeyZones;
 import dev.ledgerline.core.store.CorruptException;
@@ -58,13 +58,13 @@ public final class RunDump {
                     lines);
             return;
         }
-        boolean isManifest = suffix.equals(Layout.MANIFEST_SUFFIX);
+        boolean isManifest = suffix.equals(RunFormat.MANIFEST_SUFFIX);
         if (id == null || !(isManifest || suffix.matches("\\d{1,7}"))) {
             throw LedgerlineException.badRequest(name + " is not the name of a run's part or manifest.");
         }
         long size = store.size(name);
         int length = footerLength(store, name, size);
-        int part = isManifest ? Layout.MANIFEST : Integer.parseInt(suffix);
+        int part = isManifest ? RunFormat.MANIFEST : Integer.parseInt(suffix);
         RunObject object = StoredObject.named(name, id, part, store);
         Footer footer = object.readFooter(size - length, length);
         RunRef ref =
@@ -86,7 +86,7 @@ public final class RunDump {
         }
         byte[] trailer = new byte[Footer.TRAILER_BYTES];
         store.read(name, size - trailer.length, trailer, 0, trailer.length);
-        if (LittleEndian.getInt(trailer, Integer.BYTES) != Layout.MAGIC) {
+        if (LittleEndian.getInt(trailer, Integer.BYTES) != RunFormat.MAGIC) {
             throw new CorruptException(name, "it does not end as a run's objects do, so it may be cut short");
         }
         return LittleEndian.getInt(trailer, 0);

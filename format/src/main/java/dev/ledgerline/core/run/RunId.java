@@ -2,7 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.keys.KeyObjects;
 import dev.ledgerline.core.run.codec.Hashes;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.util.HexFormat;
@@ -82,9 +82,9 @@ public record RunId(long bornSlot, long high, long low) {
         return "0".repeat(Math.max(0, digits - text.length())) + text;
     }
 
-    /** @param part its number, or {@link Layout#MANIFEST} */
+    /** @param part its number, or {@link RunFormat#MANIFEST} */
     String partName(int part) {
-        return objectName(part == Layout.MANIFEST ? Layout.MANIFEST_SUFFIX : Integer.toString(part));
+        return objectName(part == RunFormat.MANIFEST ? RunFormat.MANIFEST_SUFFIX : Integer.toString(part));
     }
 
     /** Mixed into a section's checksum, so that intact bytes from another run, part or offset fail it too. */

@@ -4,9 +4,9 @@ import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.MalformedException;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
@@ -125,8 +125,8 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
         ByteSource in = reader.openFooter(this, offset, length);
         try {
             Footer.Identity identity = Footer.Identity.readFrom(in);
-            if (identity.version() > Layout.VERSION) {
-                throw Layout.newerVersion(name(), identity.version());
+            if (identity.version() > RunFormat.VERSION) {
+                throw RunFormat.newerVersion(name(), identity.version());
             }
             if (!identity.run().equals(run) || identity.part() != part) {
                 if (!again) {
@@ -134,7 +134,7 @@ abstract sealed class RunObject permits InlineObject, StoredObject {
                 }
                 throw corrupt("it holds the bytes of " + identity.run().partName(identity.part()));
             }
-            return Footer.readFrom(in, identity.version(), part == Layout.MANIFEST);
+            return Footer.readFrom(in, identity.version(), part == RunFormat.MANIFEST);
         } catch (MalformedException e) {
             throw corrupt(e);
         }

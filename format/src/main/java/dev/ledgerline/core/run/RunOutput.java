@@ -5,9 +5,9 @@ import dev.ledgerline.core.keys.KeyOutput;
 import dev.ledgerline.core.keys.KeyRef;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Limits;
 import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import dev.ledgerline.core.run.lookup.KeyZones;
 import dev.ledgerline.core.store.Store;
@@ -114,7 +114,7 @@ public final class RunOutput implements AutoCloseable {
         }
         firstPaths.set(parts, lastPath.bytes, 0, lastPath.size);
         int[] codes = bounds.streamCodes();
-        try (ObjectWriter out = new ObjectWriter(store, id, Layout.MANIFEST, 0)) {
+        try (ObjectWriter out = new ObjectWriter(store, id, RunFormat.MANIFEST, 0)) {
             for (int stream = 0; stream < codes.length; stream++) {
                 bounds.takeNext(codes[stream], parts).writeTo(parts, encoder, out.section());
                 out.endSection(sections, parts + stream);
@@ -133,7 +133,7 @@ public final class RunOutput implements AutoCloseable {
         isSettled = true;
         try {
             store.delete(Stream.concat(
-                            IntStream.range(Layout.MANIFEST, parts).mapToObj(part -> id.partName(part)),
+                            IntStream.range(RunFormat.MANIFEST, parts).mapToObj(part -> id.partName(part)),
                             keys.objectNames().stream())
                     .toList());
         } catch (LedgerlineException e) {

@@ -9,8 +9,8 @@ import dev.ledgerline.core.keys.KeyRef;
 import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.run.codec.Hashes;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.MalformedException;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.PathRange;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -116,7 +116,7 @@ public final class RunRef {
     /** The names of its objects in the store: none if it is inline. */
     public List<String> objectNames() {
         List<String> names = new ArrayList<>();
-        for (int part = parts == 1 ? 0 : Layout.MANIFEST; part < parts && !isInline(); part++) {
+        for (int part = parts == 1 ? 0 : RunFormat.MANIFEST; part < parts && !isInline(); part++) {
             names.add(id.partName(part));
         }
         for (int object = 0; object < keyObjects(); object++) {
@@ -134,7 +134,7 @@ public final class RunRef {
 
     public void writeTo(DataOutput out) {
         try {
-            out.writeByte(Layout.VERSION);
+            out.writeByte(RunFormat.VERSION);
             out.writeLong(id.bornSlot());
             out.writeLong(id.high());
             out.writeLong(id.low());
@@ -173,8 +173,8 @@ public final class RunRef {
 
     private static RunRef parse(ByteBuffer in) {
         int version = Byte.toUnsignedInt(in.get());
-        if (version > Layout.VERSION) {
-            throw Layout.newerVersion("A run", version);
+        if (version > RunFormat.VERSION) {
+            throw RunFormat.newerVersion("A run", version);
         }
         RunId id = new RunId(in.getLong(), in.getLong(), in.getLong());
         int rows = in.getInt();
@@ -185,8 +185,8 @@ public final class RunRef {
         int flaggedLength = in.getInt();
         int footerLength = flaggedLength & ~HAS_KEYS;
         check(version > 0 && id.bornSlot() >= 0, "it has an impossible version or slot");
-        check(parts > 0 && parts <= Layout.MAX_PARTS, "it has an impossible number of parts");
-        check(rows >= parts && rows <= (long) parts * Layout.PART_ROWS, "its rows do not fit its parts");
+        check(parts > 0 && parts <= RunFormat.MAX_PARTS, "it has an impossible number of parts");
+        check(rows >= parts && rows <= (long) parts * RunFormat.PART_ROWS, "its rows do not fit its parts");
         check(footerLength > Footer.TRAILER_BYTES && footerLength <= bytes, "its footer has an impossible length");
         check(footerOffset >= 0 && footerOffset <= bytes - footerLength, "its footer lies outside it");
         byte[] inline = null;

@@ -2,8 +2,8 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.Hashes;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LongVector;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.lookup.KeyFilter;
 import dev.ledgerline.core.run.lookup.KeyZones;
@@ -50,7 +50,7 @@ final class RunVerifier {
         Part part = run.part(index);
         part.prefetch();
         PageIndex pages = part.pageIndex();
-        for (int page = 0; page < Layout.groups(part.rows(), Layout.PAGE_ROWS); page++) {
+        for (int page = 0; page < RunFormat.groups(part.rows(), RunFormat.PAGE_ROWS); page++) {
             sections.open(part.object, pages.offset(page), pages.length(page), pages.bytesAfter(page));
         }
         Extents leading = part.footer.sections();
@@ -104,7 +104,7 @@ final class RunVerifier {
                                 .paths()
                                 .compare(index, part.segments().paths(), 0)
                         == 0;
-                require(isListed, run.object(Layout.MANIFEST), "a part's first path is misstated");
+                require(isListed, run.object(RunFormat.MANIFEST), "a part's first path is misstated");
             }
         }
         if (run.hasManifest()) {
@@ -120,8 +120,8 @@ final class RunVerifier {
             int length = entries.pathLength();
             require(i > 0 || isAt(part.segments(), segment), part.object, "a segment's first path is misstated");
             require(filter.mayContain(Hashes.of(path, 0, length)), part.object, "a filter lacks a path");
-            int inPage = i % Layout.PAGE_ROWS;
-            if (inPage == 0 || inPage == Layout.PAGE_ROWS - 1 || i == part.segmentRows(segment) - 1) {
+            int inPage = i % RunFormat.PAGE_ROWS;
+            if (inPage == 0 || inPage == RunFormat.PAGE_ROWS - 1 || i == part.segmentRows(segment) - 1) {
                 int pageStart = part.pageStartFor(segment, path, 0, length);
                 require(pageStart == entries.row() - inPage, part.object, "its index leads to the wrong page");
             }
@@ -187,7 +187,7 @@ final class RunVerifier {
     }
 
     private void verifyManifest() {
-        RunObject object = run.object(Layout.MANIFEST);
+        RunObject object = run.object(RunFormat.MANIFEST);
         require(isAt(run.manifest().keys(), run.partCount()), object, "its last path is misstated");
         List<StreamId> streams = run.streams();
         require(streams.size() == partBounds.size(), object, "its streams are not those of its parts");

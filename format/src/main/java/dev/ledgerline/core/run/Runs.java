@@ -5,7 +5,7 @@ import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.keys.RunKeys;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
@@ -192,10 +192,10 @@ public final class Runs {
             keys.verifyChecksums(each -> each == keyObject, () -> {});
             return;
         }
-        int part = ref.objectNames().indexOf(object) + (ref.parts() == 1 ? 0 : Layout.MANIFEST);
+        int part = ref.objectNames().indexOf(object) + (ref.parts() == 1 ? 0 : RunFormat.MANIFEST);
         Run run = new Run(
                 ref, i -> StoredObject.named(i == part ? storedAs : ref.id().partName(i), ref.id(), i, store), keys);
-        if (part == Layout.MANIFEST) {
+        if (part == RunFormat.MANIFEST) {
             run.streams().forEach(run::bounds);
         } else {
             new RunVerifier(run).verifyChecksums(part, () -> {});
@@ -208,7 +208,7 @@ public final class Runs {
 
     /** A lone block has no directory, so every plan reads it for its bounds. */
     private static boolean isKeptWhole(RunRef ref) {
-        return isSmall(ref) && (ref.entryBytes() <= FETCHED_WHOLE_BYTES || ref.rows() <= Layout.BLOCK_ROWS);
+        return isSmall(ref) && (ref.entryBytes() <= FETCHED_WHOLE_BYTES || ref.rows() <= RunFormat.BLOCK_ROWS);
     }
 
     /** @param share null if every member keeps all that is wanted */
@@ -223,7 +223,7 @@ public final class Runs {
         if (run.hasManifest()
                 && !keep(
                         run,
-                        Layout.MANIFEST,
+                        RunFormat.MANIFEST,
                         out -> ref.visitFooter((offset, length) -> out.accept(0, offset + length)))) {
             return false;
         }

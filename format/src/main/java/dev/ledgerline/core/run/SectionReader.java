@@ -2,8 +2,8 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.run.codec.RunFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,7 @@ final class SectionReader {
     }
 
     private static void checkPlace(RunObject object, long offset, int length) {
-        if (offset < 0 || length < Layout.CHECKSUM_BYTES || length > Layout.MAX_SECTION_BYTES) {
+        if (offset < 0 || length < RunFormat.CHECKSUM_BYTES || length > RunFormat.MAX_SECTION_BYTES) {
             throw object.corrupt("a section has an impossible place");
         }
     }
@@ -93,12 +93,12 @@ final class SectionReader {
     /** A section that has been opened, and is still held. */
     ByteSource reopen(long offset, int length) {
         int start = window.position + (int) (offset - windowOffset);
-        return section.wrap(window.bytes, start, start + length - Layout.CHECKSUM_BYTES);
+        return section.wrap(window.bytes, start, start + length - RunFormat.CHECKSUM_BYTES);
     }
 
     private boolean select(long offset, int length, int salt) {
         ByteSource in = reopen(offset, length);
-        return (Layout.checksum(in.bytes, in.position, in.remaining()) ^ salt)
+        return (RunFormat.checksum(in.bytes, in.position, in.remaining()) ^ salt)
                 == LittleEndian.getInt(in.bytes, in.limit);
     }
 }

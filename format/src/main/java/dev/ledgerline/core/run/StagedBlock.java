@@ -4,7 +4,7 @@ import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.codec.VectorDecoder;
 import dev.ledgerline.core.run.codec.VectorEncoder;
@@ -43,8 +43,8 @@ final class StagedBlock {
         this.part = part;
         this.block = block;
         this.streams = part.committedStreams();
-        this.groupRows = Math.max(rowsPerRead, Layout.groups(part.blockRows(block), MOST_GROUPS));
-        this.groups = Layout.groups(part.blockRows(block), groupRows);
+        this.groupRows = Math.max(rowsPerRead, RunFormat.groups(part.blockRows(block), MOST_GROUPS));
+        this.groups = RunFormat.groups(part.blockRows(block), groupRows);
         this.file = file;
     }
 
@@ -156,7 +156,7 @@ final class StagedBlock {
             int[] checksums = new int[groups];
             for (int group = 0; group < groups; group++) {
                 starts[group + 1] = starts[group] + pieces[group].size;
-                checksums[group] = Layout.checksum(pieces[group].bytes, 0, pieces[group].size);
+                checksums[group] = RunFormat.checksum(pieces[group].bytes, 0, pieces[group].size);
             }
             long offset = file.extend(starts[groups]);
             for (int group = 0; group < groups; group++) {
@@ -189,7 +189,7 @@ final class StagedBlock {
             int length = band.starts[group + 1] - band.starts[group];
             buffer.reserve(length + ByteSource.SLACK_BYTES);
             if (!file.read(band.offset + band.starts[group], buffer.bytes, 0, length)
-                    || Layout.checksum(buffer.bytes, 0, length) != band.checksums[group]) {
+                    || RunFormat.checksum(buffer.bytes, 0, length) != band.checksums[group]) {
                 return false;
             }
             ByteSource in = new ByteSource().wrap(buffer.bytes, 0, length);

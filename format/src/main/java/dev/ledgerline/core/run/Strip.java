@@ -1,6 +1,6 @@
 package dev.ledgerline.core.run;
 
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 
 /**
  * Adjacent tiles of one band and one length, within one block, so a row's tile is found without a directory.
@@ -10,19 +10,19 @@ import dev.ledgerline.core.run.codec.Layout;
  */
 public record Strip(int firstRow, int endRow, long offset, int tileBytes) {
     int tiles() {
-        return Layout.groups(endRow - firstRow, Layout.TILE_ROWS);
+        return RunFormat.groups(endRow - firstRow, RunFormat.TILE_ROWS);
     }
 
     int tileOf(int row) {
-        return (row - firstRow) / Layout.TILE_ROWS;
+        return (row - firstRow) / RunFormat.TILE_ROWS;
     }
 
     int firstRowOf(int tile) {
-        return firstRow + tile * Layout.TILE_ROWS;
+        return firstRow + tile * RunFormat.TILE_ROWS;
     }
 
     int rowsIn(int tile) {
-        return Math.min(Layout.TILE_ROWS, endRow - firstRowOf(tile));
+        return Math.min(RunFormat.TILE_ROWS, endRow - firstRowOf(tile));
     }
 
     long offsetOf(int tile) {

@@ -2,7 +2,7 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.Arrays;
 import java.util.SortedMap;
 
@@ -32,7 +32,7 @@ final class Strips {
     }
 
     static int key(int band, int rowOfPart) {
-        return band * Layout.PART_ROWS + rowOfPart;
+        return band * RunFormat.PART_ROWS + rowOfPart;
     }
 
     /** The strip that holds a row of the run. Rows that lie in none get an empty one. */

@@ -2,8 +2,8 @@ package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Limits;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import java.util.List;
@@ -31,12 +31,12 @@ final class TileWriter {
     private final ByteSink vectors = new ByteSink(0);
 
     private int[] ends = {};
-    private final int[] tileBytes = new int[Layout.BLOCK_ROWS / Layout.TILE_ROWS];
+    private final int[] tileBytes = new int[RunFormat.BLOCK_ROWS / RunFormat.TILE_ROWS];
 
     /** Some rows of one block, as the part numbers them. */
     record Rows(int block, boolean startsBlock, int first, int count) {
         int tiles() {
-            return Layout.groups(count, Layout.TILE_ROWS);
+            return RunFormat.groups(count, RunFormat.TILE_ROWS);
         }
     }
 
@@ -57,7 +57,7 @@ final class TileWriter {
     /** The values are at {@code order[from...]} of the band's vectors, or at {@code from...} without an order. */
     void write(Band band, Rows rows, int @Nullable [] order, int from) {
         boolean isOfVectors = band.number == Band.OF_VECTORS;
-        int half = rows.tiles() > 1 ? rows.tiles() / 2 * Layout.TILE_ROWS : isOfVectors ? rows.count / 2 : 0;
+        int half = rows.tiles() > 1 ? rows.tiles() / 2 * RunFormat.TILE_ROWS : isOfVectors ? rows.count / 2 : 0;
         if (half > 0
                 && textBytes(band, order, from, from + rows.count)
                         > (isOfVectors ? MOST_VECTOR_BYTES : MOST_TEXT_BYTES)) {
@@ -116,8 +116,9 @@ final class TileWriter {
         int highest = -1;
         int total = 0;
         for (int tile = 0, tiles = rows.tiles(); tile < tiles; tile++) {
-            int first = from + tile * Layout.TILE_ROWS;
-            int present = encoder.select(values, order, first, Math.min(from + rows.count, first + Layout.TILE_ROWS));
+            int first = from + tile * RunFormat.TILE_ROWS;
+            int present =
+                    encoder.select(values, order, first, Math.min(from + rows.count, first + RunFormat.TILE_ROWS));
             if (present > 0 && band.number == Band.OF_VECTORS) {
                 encoder.write(values, vectors);
                 boundsOf(StreamId.VECTORS).extendTo(rows.block + 1);
@@ -167,7 +168,7 @@ final class TileWriter {
     }
 
     private static int varintBytes(int positive) {
-        return Layout.groups(Integer.SIZE - Integer.numberOfLeadingZeros(positive), 7);
+        return RunFormat.groups(Integer.SIZE - Integer.numberOfLeadingZeros(positive), 7);
     }
 
     private void writeStrips(Band band, Rows rows, int fromTile, int toTile) {
@@ -182,7 +183,10 @@ final class TileWriter {
             writeStrips(band, rows, (fromTile + toTile) / 2, toTile);
             return;
         }
-        note(band.number, rows.first + fromTile * Layout.TILE_ROWS, longest == 0 ? 0 : longest + Layout.CHECKSUM_BYTES);
+        note(
+                band.number,
+                rows.first + fromTile * RunFormat.TILE_ROWS,
+                longest == 0 ? 0 : longest + RunFormat.CHECKSUM_BYTES);
         for (int tile = fromTile; tile < toTile && longest > 0; tile++) {
             ByteSink section = out.section();
             for (int bytes = assemble(band, rows.tiles(), tile, section); bytes < longest; bytes++) {

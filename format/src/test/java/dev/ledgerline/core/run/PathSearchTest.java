@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.disk.CacheFile;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
@@ -119,7 +119,7 @@ class PathSearchTest {
         makeDue();
         Part part = runs.open(refs.get(0)).part(0);
         int start = (int) part.footer.sections().offset(PartSections.filter(0));
-        int end = start + part.footer.sections().length(PartSections.filter(0)) - Layout.CHECKSUM_BYTES;
+        int end = start + part.footer.sections().length(PartSections.filter(0)) - RunFormat.CHECKSUM_BYTES;
         fixture.store.damage(part.object.name(), bytes -> {
             byte[] erased = bytes.clone();
             Arrays.fill(erased, start, end, (byte) 0);

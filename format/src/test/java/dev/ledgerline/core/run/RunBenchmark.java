@@ -7,7 +7,7 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.run.merge.Duplicates;
@@ -166,7 +166,7 @@ public final class RunBenchmark {
 
     private RunRef write(int rows) {
         try (RunWriter writer = runs.writer(0, INLINE_BYTES, Use.COMMIT)) {
-            int slices = Layout.groups(rows, BATCH_ROWS);
+            int slices = RunFormat.groups(rows, BATCH_ROWS);
             for (int slice = 0; slice < slices; slice++) {
                 source.fill(batch, source.paths(Math.min(BATCH_ROWS, rows - slice * BATCH_ROWS), slice, slices));
                 writeNanos -= THREADS.getCurrentThreadCpuTime();

@@ -9,8 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Store;
@@ -113,14 +113,14 @@ class RunDamageTest {
         fixture.store.damage(small.ref().id().objectName("0"), bytes -> {
             int footer = bytes.length - LittleEndian.getInt(bytes, bytes.length - Footer.TRAILER_BYTES);
             bytes[footer]++;
-            LittleEndian.putInt(bytes, bytes.length - 4, Layout.checksum(bytes, footer, bytes.length - 4 - footer));
+            LittleEndian.putInt(bytes, bytes.length - 4, RunFormat.checksum(bytes, footer, bytes.length - 4 - footer));
             return bytes;
         });
 
         for (Runnable read : List.<Runnable>of(small::verify, () -> RunRef.readFrom(ByteBuffer.wrap(newerRef)))) {
             LedgerlineException refusal = assertThrows(LedgerlineException.class, read::run);
             assertEquals(ErrorCode.INTERNAL, refusal.code());
-            assertTrue(refusal.detail().contains("format " + (Layout.VERSION + 1))
+            assertTrue(refusal.detail().contains("format " + (RunFormat.VERSION + 1))
                     && refusal.detail().contains("Upgrade"));
         }
     }

@@ -9,8 +9,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
@@ -153,7 +153,7 @@ class RunFuzzTest {
             int end = Math.min(section.payloadBytes(), at + (random.nextInt(4) == 0 ? 1 + random.nextInt(11) : 1));
             Arrays.fill(bytes, section.offset() + at, section.offset() + end, value);
         }
-        int checksum = Layout.checksum(bytes, section.offset(), section.payloadBytes()) ^ section.salt();
+        int checksum = RunFormat.checksum(bytes, section.offset(), section.payloadBytes()) ^ section.salt();
         LittleEndian.putInt(bytes, section.offset() + section.payloadBytes(), checksum);
         return bytes;
     }
@@ -161,7 +161,7 @@ class RunFuzzTest {
     /** Finds the sections by their checksums alone, which also shows that they cover every byte. */
     private static List<Section> sectionsOf(String name, byte[] bytes) {
         String suffix = name.substring(name.lastIndexOf('.') + 1);
-        int part = suffix.equals("manifest") ? Layout.MANIFEST : Integer.parseInt(suffix);
+        int part = suffix.equals("manifest") ? RunFormat.MANIFEST : Integer.parseInt(suffix);
         int footer = bytes.length - LittleEndian.getInt(bytes, bytes.length - Footer.TRAILER_BYTES);
         List<Section> sections = new ArrayList<>();
         for (int offset = 0; offset < bytes.length; ) {
@@ -172,7 +172,7 @@ class RunFuzzTest {
                 crc.update(bytes[end++]);
             } while (((int) crc.getValue() ^ salt) != LittleEndian.getInt(bytes, end));
             sections.add(new Section(name, offset, end - offset, salt));
-            offset = end + Layout.CHECKSUM_BYTES;
+            offset = end + RunFormat.CHECKSUM_BYTES;
         }
         return sections;
     }

@@ -14,7 +14,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -106,10 +106,10 @@ class RunWriterTest {
 
     @Test
     void whatCouldNotBeReadBackIsRefused() {
-        Object longBound = "x".repeat(Layout.MAX_VALUE_BYTES + 1);
+        Object longBound = "x".repeat(RunFormat.MAX_VALUE_BYTES + 1);
         for (Row row : List.of(
-                entry("x".repeat(Layout.MAX_PATH_BYTES + 1), ""),
-                entry("x", "x".repeat(Layout.MAX_PARTITION_TEXT_BYTES + 1)),
+                entry("x".repeat(RunFormat.MAX_PATH_BYTES + 1), ""),
+                entry("x", "x".repeat(RunFormat.MAX_PARTITION_TEXT_BYTES + 1)),
                 new Row("x", 0, 0, 0, "", Map.of(StreamId.max(0, Kind.BYTES), longBound)))) {
             LedgerlineException refusal =
                     assertThrows(LedgerlineException.class, () -> fixture.write(List.of(row), STORED));

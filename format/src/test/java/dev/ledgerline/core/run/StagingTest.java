@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.CorruptException;
 import java.io.IOException;
@@ -39,7 +39,7 @@ class StagingTest {
     void threadsThatReadInSmallStepsGetTheRowsAsWritten(int seed) {
         Random random = new Random(seed * 7919L);
         List<Row> rows = new RandomRows(random, 1 + random.nextInt(24)).rows(200 + random.nextInt(9000));
-        Run run = UntiledRuns.write(fixture, rows, Math.min(Layout.BLOCK_ROWS, 150 + random.nextInt(6000)));
+        Run run = UntiledRuns.write(fixture, rows, Math.min(RunFormat.BLOCK_ROWS, 150 + random.nextInt(6000)));
         int oneIn = 1 + random.nextInt(3);
         int[] chosen = IntStream.range(0, rows.size())
                 .filter(row -> random.nextInt(oneIn) == 0)
@@ -48,7 +48,7 @@ class StagingTest {
 
         try (Staging staging = new Staging(fixture.resources.disk())) {
             Run staged = run.through(staging);
-            fixture.resources.cores().forEach(Cores.Priority.BULK, Layout.groups(chosen.length, step), i -> {
+            fixture.resources.cores().forEach(Cores.Priority.BULK, RunFormat.groups(chosen.length, step), i -> {
                 int[] some = Arrays.copyOfRange(chosen, i * step, Math.min(chosen.length, (i + 1) * step));
                 assertSameRows(IntStream.of(some).mapToObj(rows::get).toList(), Row.read(staged, some));
             });

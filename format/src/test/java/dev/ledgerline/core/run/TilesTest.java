@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores.Priority;
@@ -113,7 +113,7 @@ class TilesTest {
         List<Row> rows = rows(9000, 5, Kind.BYTES, row -> row / 700 % 3 == 1 ? null : text(random.nextInt(600), 90));
         List<MaskedRun> inputs = List.of(
                 MaskedRun.whole(fixture.write(everyOther(rows, 0), STORED)),
-                MaskedRun.whole(UntiledRuns.write(fixture, everyOther(rows, 1), Layout.BLOCK_ROWS)));
+                MaskedRun.whole(UntiledRuns.write(fixture, everyOther(rows, 1), RunFormat.BLOCK_ROWS)));
 
         Run merged = fixture.runs.open(
                 RunMerger.merge(inputs, fixture.runs, 9, STORED, Duplicates.REFUSE, Use.MAINTENANCE, Priority.BULK));

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run;
 
 import dev.ledgerline.core.run.codec.ByteSink;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import dev.ledgerline.core.run.lookup.KeyZones;
@@ -16,7 +16,7 @@ final class UntiledRuns {
         RowBatch batch = Row.batchOf(rows);
         RunId id = RunId.random(7, fixture.resources.platform());
         VectorEncoder encoder = new VectorEncoder();
-        int[] starts = IntStream.rangeClosed(0, Layout.groups(rows.size(), blockRows))
+        int[] starts = IntStream.rangeClosed(0, RunFormat.groups(rows.size(), blockRows))
                 .map(block -> Math.min(rows.size(), block * blockRows))
                 .toArray();
         try (ObjectWriter out = new ObjectWriter(fixture.store, id, 0, 0)) {

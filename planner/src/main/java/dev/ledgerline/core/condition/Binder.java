@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  */
 final class Binder {
     private static final Staircase POSITIVE =
-            Position.of(0, DataType.Primitive.LONG, "null count").test(Operator.GREATER);
+            KeyPosition.of(0, DataType.Primitive.LONG, "null count").test(Operator.GREATER);
 
     /** By the identity of a definition. Listing the leaves of a wide table costs more than binding a condition. */
     private static final LoadingCache<TableDefinition, List<Leaf>> LEAVES = Caffeine.newBuilder()
@@ -91,7 +91,7 @@ final class Binder {
         return value == null
                 ? Rule.NO_FILE
                 : Rule.term(
-                        facet, Position.of(value, facet.type(), facet.name()).test(operator));
+                        facet, KeyPosition.of(value, facet.type(), facet.name()).test(operator));
     }
 
     private Rule isIn(boolean truth, Expression.In in) {
@@ -112,7 +112,7 @@ final class Binder {
         KeyHashes hashes = new KeyHashes();
         for (Literal literal : values) {
             if (literal.value() != null) {
-                Position.addHash(literal.value(), facet.type(), hashes);
+                KeyPosition.addHash(literal.value(), facet.type(), hashes);
             }
         }
         return new Rule.Keyed(facet, hashes.toArray(), byBounds);
@@ -124,7 +124,7 @@ final class Binder {
             throw LedgerlineException.badRequest("LIKE needs a string column, but '" + facet.name() + "' is of type "
                     + facet.type() + ". Use a comparison or BETWEEN.");
         }
-        return Rule.term(facet, Position.ofPrefix(term.prefix()).test(truth ? Operator.EQUAL : Operator.NOT_EQUAL));
+        return Rule.term(facet, KeyPosition.ofPrefix(term.prefix()).test(truth ? Operator.EQUAL : Operator.NOT_EQUAL));
     }
 
     private Rule isNull(boolean truth, List<String> column) {

@@ -73,28 +73,31 @@ public record SetColumn(Leaf leaf, Facet facet, boolean isKeyColumn) {
 
     /** What a file's bounds must meet if it holds this literal. Both ends are closed. */
     public Staircase.Step stepOf(Object literal) {
-        Position position = Position.of(literal, leaf.type(), name());
+        KeyPosition position = KeyPosition.of(literal, leaf.type(), name());
         if (facet.aspect() == Facet.Aspect.PARTITION_VALUE) {
             position = position.cutTo(JUDGED_PARTITION_BYTES);
         } else if (leaf.type() == Primitive.BINARY) {
             // Writers spell the bounds of a binary column as they please.
-            position = Position.ofPrefix("");
+            position = KeyPosition.ofPrefix("");
         } else if (isText() && literal instanceof String text && text.length() >= JUDGED_CHARACTERS) {
-            position = Position.ofPrefix(text.substring(0, text.offsetByCodePoints(JUDGED_CHARACTERS, -1)));
+            position = KeyPosition.ofPrefix(text.substring(0, text.offsetByCodePoints(JUDGED_CHARACTERS, -1)));
         }
         return position.test(Operator.EQUAL).steps().get(0);
     }
 
     /** The same for a floating column at the versions at which it has {@code type}. */
     public Staircase.Step stepOf(Object literal, Primitive type) {
-        return Position.of(literal, type, name()).test(Operator.EQUAL).steps().get(0);
+        return KeyPosition.of(literal, type, name())
+                .test(Operator.EQUAL)
+                .steps()
+                .get(0);
     }
 
     /** The hash of a literal that {@link #stepOf} has taken, or none if no file's keys can have it. */
     public long[] hashOf(Object literal) {
         KeyHashes hashes = new KeyHashes();
         if (HASHED.contains(leaf.type())) {
-            Position.addHash(literal, leaf.type(), hashes);
+            KeyPosition.addHash(literal, leaf.type(), hashes);
         }
         return hashes.toArray();
     }

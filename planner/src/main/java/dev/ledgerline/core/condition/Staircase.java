@@ -24,7 +24,7 @@ public final class Staircase {
 
     private final List<Step> steps;
 
-    /** Bounds are {@link Keys}, and null where there is none. */
+    /** Bounds are {@link SortKeys}, and null where there is none. */
     @SuppressWarnings("ArrayRecordComponent") // Keys are never changed, and steps are never compared for equality.
     public record Step(byte @Nullable [] from, byte @Nullable [] until) {}
 

@@ -18,7 +18,7 @@ import org.slf4j.event.Level;
 /** An open index of one run and column. Search it with an {@link IndexReader}. Thread-safe; there is nothing to close. */
 public final class ColumnIndex {
     /** The most entries that a leaf holds. */
-    public static final int LEAF_ROWS = Leaf.MOST_ENTRIES;
+    public static final int LEAF_ROWS = LeafReader.MOST_ENTRIES;
 
     final IndexHead head;
     private final RunId run;
@@ -88,7 +88,7 @@ public final class ColumnIndex {
     }
 
     /** Adds the places of those pages that may cost a request, for {@link CachedObject#fetchAll}. */
-    public void locate(Pages pages, List<CachedObject.Range> ranges) {
+    public void locate(WantedPages pages, List<CachedObject.Range> ranges) {
         for (int i = 0; i < pages.count(); i++) {
             head.pieces.locate(pages.addresses[i], ranges);
         }

@@ -107,7 +107,7 @@ final class CurveOrder {
 
     /** Narrow intervals lie on a diagonal, so it takes two bits of position to halve them. */
     private void orderRegion(int from, int to) {
-        int halvings = Integer.SIZE - Integer.numberOfLeadingZeros((to - from) / (Leaf.MOST_ENTRIES / 16));
+        int halvings = Integer.SIZE - Integer.numberOfLeadingZeros((to - from) / (LeafReader.MOST_ENTRIES / 16));
         int bits = Math.min(FINE_BITS, 2 * halvings);
         int shift = FINE_BITS - bits;
         Arrays.fill(fineEnds, 0, 1 << bits, 0);

@@ -41,7 +41,7 @@ final class EntryUnpacker {
                     leaf.sizes().get(place),
                     leaf.times().get(place),
                     codeAndFlags & RowBatch.ALL_FLAGS,
-                    partitionId(codeAndFlags >>> Leaf.FLAG_BITS, page, start + shapes.packedBytes(pathCode)));
+                    partitionId(codeAndFlags >>> LeafReader.FLAG_BITS, page, start + shapes.packedBytes(pathCode)));
             shapes.unpack(pathCode, page, start, into.pathBytes(), at);
         }
     }

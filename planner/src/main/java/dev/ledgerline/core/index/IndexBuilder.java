@@ -104,7 +104,7 @@ public final class IndexBuilder {
             throw new IllegalArgumentException("Run " + run.ref().id() + " is not what is left of run "
                     + origin.run().ref().id() + ".");
         }
-        if (SurvivingRecords.FIXED_BYTES + Renumbering.bytesFor(origin.run().rows()) > memory.bytes()) {
+        if (SurvivingRecords.FIXED_BYTES + LiveRowNumbers.bytesFor(origin.run().rows()) > memory.bytes()) {
             return null;
         }
         try {
@@ -112,7 +112,7 @@ public final class IndexBuilder {
             return old == null
                     ? null
                     : writeInTurn(run, column, true, home, resources, tree -> {
-                        SurvivingRecords survivors = new SurvivingRecords(old, new Renumbering(origin));
+                        SurvivingRecords survivors = new SurvivingRecords(old, new LiveRowNumbers(origin));
                         survivors.addTo(tree, betweenSlices);
                         return survivors;
                     });
@@ -151,7 +151,7 @@ public final class IndexBuilder {
             Function<TreeWriter, IndexContent> fill) {
         String name = ColumnIndex.headName(run.ref().id(), column);
         byte[] head;
-        try (PieceWriter pieces = new PieceWriter(home, name, nonce)) {
+        try (IndexPieceWriter pieces = new IndexPieceWriter(home, name, nonce)) {
             TreeWriter tree = new TreeWriter(column, withEntries, pieces);
             head = IndexHead.write(run.ref(), column, fill.apply(tree), tree, pieces);
             // Even a create that fails may land later.

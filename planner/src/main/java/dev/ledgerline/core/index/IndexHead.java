@@ -71,7 +71,8 @@ final class IndexHead {
     }
 
     /** Ends the tree, stores its pieces, and returns the head. */
-    static byte[] write(RunRef run, FacetStreams column, IndexContent content, TreeWriter tree, PieceWriter pieces) {
+    static byte[] write(
+            RunRef run, FacetStreams column, IndexContent content, TreeWriter tree, IndexPieceWriter pieces) {
         ByteSink out = identityOf(run, column);
         tree.finish(out);
         pieces.finish(out);

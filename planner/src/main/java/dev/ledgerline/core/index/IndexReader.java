@@ -30,7 +30,7 @@ public final class IndexReader {
     private final @Nullable Cache branches;
     final PageReader pages;
 
-    private final Leaf leaf = new Leaf();
+    private final LeafReader leaf = new LeafReader();
     private final PackedIntervals longKeys = PackedIntervals.create(false);
     private final PackedIntervals byteKeys = PackedIntervals.create(true);
     private final ByteSource held = new ByteSource();
@@ -51,10 +51,10 @@ public final class IndexReader {
     }
 
     /** The pages under the root in which a file may pass. Reads nothing. */
-    public Pages searchRoot(ColumnIndex index, Sieve sieve) {
+    public WantedPages searchRoot(ColumnIndex index, Sieve sieve) {
         PackedIntervals hulls = index.head.rootHulls;
         passed = passed.length < hulls.size() ? new int[hulls.size()] : passed;
-        Pages found = new Pages();
+        WantedPages found = new WantedPages();
         for (int i = 0, count = hulls.select(sieve, passed); i < count; i++) {
             found.add(index.head.rootAddresses.get(passed[i]), hulls.within(passed[i], sieve));
         }
@@ -62,11 +62,11 @@ public final class IndexReader {
     }
 
     /** The leaves under what {@link #searchRoot} found, in which a file may pass. It may stop once it has over {@code most}. */
-    public @Nullable Pages findLeaves(ColumnIndex index, Pages underRoot, long most) {
+    public @Nullable WantedPages findLeaves(ColumnIndex index, WantedPages underRoot, long most) {
         if (!index.head.hasBranches) {
             return underRoot;
         }
-        Pages leaves = new Pages();
+        WantedPages leaves = new WantedPages();
         try {
             if (branches != null && underRoot.count() <= MOST_CACHED_BRANCHES) {
                 for (int i = 0; i < underRoot.count(); i++) {
@@ -94,7 +94,7 @@ public final class IndexReader {
 
     private byte[] branch(Cache cache, Pieces pieces, long[] addresses, int number) {
         Supplier<byte[]> read = () -> {
-            byte[] copy = new byte[Pages.lengthOf(addresses[number]) - Integer.BYTES + ByteSource.SLACK_BYTES];
+            byte[] copy = new byte[WantedPages.lengthOf(addresses[number]) - Integer.BYTES + ByteSource.SLACK_BYTES];
             pages.read(
                     pieces,
                     addresses,
@@ -106,7 +106,7 @@ public final class IndexReader {
         return cache.get(new BranchKey(pieces.nonce, addresses[number]), read, page -> page.length);
     }
 
-    private void searchBranch(ByteSource page, PackedIntervals hulls, long address, Sieve sieve, Pages leaves) {
+    private void searchBranch(ByteSource page, PackedIntervals hulls, long address, Sieve sieve, WantedPages leaves) {
         PackedNumbers offsets = openBranch(page, hulls);
         for (int i = 0, count = hulls.select(sieve, passed); i < count; i++) {
             leaves.add(leafAddress(address, offsets, passed[i]), hulls.within(passed[i], sieve));
@@ -121,12 +121,16 @@ public final class IndexReader {
 
     private static long leafAddress(long branch, PackedNumbers offsets, int number) {
         long offset = offsets.get(number);
-        return Pages.address(Pages.pieceOf(branch), offset, offsets.get(number + 1) - offset);
+        return WantedPages.address(WantedPages.pieceOf(branch), offset, offsets.get(number + 1) - offset);
     }
 
     /** The files, dead or alive, that pass in these leaves or have no bounds, and that pass the tests too. */
     public @Nullable Matches search(
-            ColumnIndex index, Pages leaves, List<PartitionTest> tests, Matches.Room room, Runnable betweenSlices) {
+            ColumnIndex index,
+            WantedPages leaves,
+            List<PartitionTest> tests,
+            Matches.Room room,
+            Runnable betweenSlices) {
         Matches matches = new Matches(index, room);
         PackedIntervals keys = keysOf(index);
         int columns = index.head.partitions.size();

@@ -5,7 +5,7 @@ import dev.ledgerline.core.interval.Intervals;
 import dev.ledgerline.core.run.codec.BitPacking;
 import dev.ledgerline.core.run.codec.ByteSink;
 
-/** Writes what a {@link Leaf} reads. For one thread. */
+/** Writes what a {@link LeafReader} reads. For one thread. */
 final class LeafWriter {
     private static final int MOST_RECORD_BYTES = 32 << 10;
 
@@ -14,12 +14,12 @@ final class LeafWriter {
 
     final boolean withEntries;
 
-    private final long[] rows = new long[Leaf.MOST_ENTRIES];
-    private final long[] sizes = new long[Leaf.MOST_ENTRIES];
-    private final long[] times = new long[Leaf.MOST_ENTRIES];
-    private final long[] pathCodes = new long[Leaf.MOST_ENTRIES];
-    private final long[] partitionCodes = new long[Leaf.MOST_ENTRIES];
-    private final long[] numbers = new long[Leaf.MOST_ENTRIES];
+    private final long[] rows = new long[LeafReader.MOST_ENTRIES];
+    private final long[] sizes = new long[LeafReader.MOST_ENTRIES];
+    private final long[] times = new long[LeafReader.MOST_ENTRIES];
+    private final long[] pathCodes = new long[LeafReader.MOST_ENTRIES];
+    private final long[] partitionCodes = new long[LeafReader.MOST_ENTRIES];
+    private final long[] numbers = new long[LeafReader.MOST_ENTRIES];
 
     LeafWriter(FacetStreams column, boolean withEntries) {
         this.withEntries = withEntries;
@@ -29,7 +29,7 @@ final class LeafWriter {
     /** Writes as many of the records from {@code order[from]} on as make a leaf, and counts them. */
     int write(Records records, int[] order, int from, ByteSink out) {
         int count = 0;
-        int most = Math.min(Leaf.MOST_ENTRIES, records.count() - from);
+        int most = Math.min(LeafReader.MOST_ENTRIES, records.count() - from);
         for (int bytes = 0; count < most && bytes < MOST_RECORD_BYTES; count++) {
             bytes += records.length(order[from + count]);
         }

@@ -58,7 +58,7 @@ public final class Matches {
         this.room = room;
     }
 
-    void add(Leaf leaf, int found, long address, ByteSource page) {
+    void add(LeafReader leaf, int found, long address, ByteSource page) {
         if (found == 0) {
             return;
         }
@@ -80,7 +80,7 @@ public final class Matches {
     }
 
     /** From a leaf that lies in the head, for which no room is asked. These come first. */
-    void addUnbounded(Leaf leaf, int found, ByteSource page) {
+    void addUnbounded(LeafReader leaf, int found, ByteSource page) {
         if (!index.head.hasEntries) {
             addUnlisted(leaf, found);
         } else if (found > 0) {
@@ -89,12 +89,12 @@ public final class Matches {
         }
     }
 
-    private void addUnlisted(Leaf leaf, int found) {
+    private void addUnlisted(LeafReader leaf, int found) {
         unlisted = unlisted == null ? new RoaringBitmap() : unlisted;
         unlisted.addN(leaf.rows, 0, found);
     }
 
-    private void append(Leaf leaf, int found, long address) {
+    private void append(LeafReader leaf, int found, long address) {
         if (count + found > rows.length) {
             rows = Arrays.copyOf(rows, count + count / 2 + found);
             places = Arrays.copyOf(places, rows.length);
@@ -222,7 +222,8 @@ public final class Matches {
                     addresses,
                     first,
                     end,
-                    (leaf, page) -> unpack.accept(LeafEntries.readFrom(page, page.readCount(Leaf.MOST_ENTRIES)), leaf));
+                    (leaf, page) ->
+                            unpack.accept(LeafEntries.readFrom(page, page.readCount(LeafReader.MOST_ENTRIES)), leaf));
         } catch (CorruptException damage) {
             index.noteDamage(damage);
             into.addRows(run, RowMask.bitmapOf(rows, from + into.count() - before, to));

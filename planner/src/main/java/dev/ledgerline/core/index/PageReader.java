@@ -48,15 +48,15 @@ final class PageReader {
     }
 
     private static boolean isNear(long first, long last, long next) {
-        return Pages.pieceOf(next) == Pages.pieceOf(first)
-                && Pages.offsetOf(next) - Pages.endOf(last) <= LONGEST_GAP_BYTES
-                && Pages.endOf(next) - Pages.offsetOf(first) <= LONGEST_READ_BYTES;
+        return WantedPages.pieceOf(next) == WantedPages.pieceOf(first)
+                && WantedPages.offsetOf(next) - WantedPages.endOf(last) <= LONGEST_GAP_BYTES
+                && WantedPages.endOf(next) - WantedPages.offsetOf(first) <= LONGEST_READ_BYTES;
     }
 
     private void readNeighbours(Pieces pieces, long[] addresses, int from, int to, Visitor visitor) {
-        int piece = Pages.pieceOf(addresses[from]);
-        int offset = Pages.offsetOf(addresses[from]);
-        int length = Pages.endOf(addresses[to - 1]) - offset;
+        int piece = WantedPages.pieceOf(addresses[from]);
+        int offset = WantedPages.offsetOf(addresses[from]);
+        int length = WantedPages.endOf(addresses[to - 1]) - offset;
         buffer.reserve(length + ByteSource.SLACK_BYTES);
         pieces.read(piece, offset, buffer.bytes, length, fromStore);
         if (!areSound(pieces, addresses, from, to)) {
@@ -69,8 +69,8 @@ final class PageReader {
         }
         try {
             for (int i = from; i < to; i++) {
-                int end = Pages.endOf(addresses[i]) - offset - Integer.BYTES;
-                visitor.visit(i, page.wrap(buffer.bytes, Pages.offsetOf(addresses[i]) - offset, end));
+                int end = WantedPages.endOf(addresses[i]) - offset - Integer.BYTES;
+                visitor.visit(i, page.wrap(buffer.bytes, WantedPages.offsetOf(addresses[i]) - offset, end));
             }
         } catch (MalformedException e) {
             throw new CorruptException(pieces.nameOf(piece), String.valueOf(e.getMessage()), e);
@@ -78,9 +78,9 @@ final class PageReader {
     }
 
     private boolean areSound(Pieces pieces, long[] addresses, int from, int to) {
-        int offset = Pages.offsetOf(addresses[from]);
+        int offset = WantedPages.offsetOf(addresses[from]);
         for (int i = from; i < to; i++) {
-            if (!pieces.isSound(addresses[i], buffer.bytes, Pages.offsetOf(addresses[i]) - offset)) {
+            if (!pieces.isSound(addresses[i], buffer.bytes, WantedPages.offsetOf(addresses[i]) - offset)) {
                 return false;
             }
         }

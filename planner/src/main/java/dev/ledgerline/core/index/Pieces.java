@@ -90,7 +90,7 @@ final class Pieces {
     }
 
     boolean isSound(long address, byte[] bytes, int start) {
-        int length = Pages.lengthOf(address) - Integer.BYTES;
+        int length = WantedPages.lengthOf(address) - Integer.BYTES;
         return (checksum(bytes, start, length) ^ salt(nonce, address)) == LittleEndian.getInt(bytes, start + length);
     }
 
@@ -143,17 +143,18 @@ final class Pieces {
     private static List<Span> spansIn(int piece, long[] addresses) {
         return Span.joined(
                 Arrays.stream(addresses)
-                        .filter(address -> Pages.pieceOf(address) == piece)
-                        .mapToObj(address -> new Span(Pages.offsetOf(address), Pages.lengthOf(address)))
+                        .filter(address -> WantedPages.pieceOf(address) == piece)
+                        .mapToObj(address -> new Span(WantedPages.offsetOf(address), WantedPages.lengthOf(address)))
                         .toList(),
                 0);
     }
 
     /** Adds the page's place, if a request may be needed for it. */
     void locate(long address, List<CachedObject.Range> ranges) {
-        CachedObject near = names.isEmpty() ? null : cached(Pages.pieceOf(address));
+        CachedObject near = names.isEmpty() ? null : cached(WantedPages.pieceOf(address));
         if (near != null && !near.isKept()) {
-            ranges.add(new CachedObject.Range(near, new Span(Pages.offsetOf(address), Pages.lengthOf(address))));
+            ranges.add(new CachedObject.Range(
+                    near, new Span(WantedPages.offsetOf(address), WantedPages.lengthOf(address))));
         }
     }
 

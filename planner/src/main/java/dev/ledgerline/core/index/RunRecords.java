@@ -130,7 +130,10 @@ final class RunRecords implements RecordSource, IndexContent {
         int pathCode = packPath(into.bytes);
         int partitionCode = packPartitionValues(into.bytes);
         into.setEntry(
-                entry.size(), entry.modificationTime(), pathCode, partitionCode << Leaf.FLAG_BITS | entry.flags());
+                entry.size(),
+                entry.modificationTime(),
+                pathCode,
+                partitionCode << LeafReader.FLAG_BITS | entry.flags());
     }
 
     private int packPath(ByteSink out) {

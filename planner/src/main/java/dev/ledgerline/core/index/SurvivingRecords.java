@@ -18,18 +18,18 @@ final class SurvivingRecords implements IndexContent {
     static final long FIXED_BYTES = 2 << 20;
 
     private final ColumnIndex index;
-    private final Renumbering renumbering;
+    private final LiveRowNumbers renumbering;
     private final Records batch;
     private final Records unbounded;
 
     // The open leaf, and the places, new rows and intervals of its live entries.
     private final PackedIntervals packedKeys;
     private final PackedNumbers[] partitionIds;
-    private final int[] places = new int[Leaf.MOST_ENTRIES];
-    private final int[] rows = new int[Leaf.MOST_ENTRIES];
+    private final int[] places = new int[LeafReader.MOST_ENTRIES];
+    private final int[] rows = new int[LeafReader.MOST_ENTRIES];
     private final Intervals keys;
 
-    SurvivingRecords(ColumnIndex index, Renumbering renumbering) {
+    SurvivingRecords(ColumnIndex index, LiveRowNumbers renumbering) {
         this.index = index;
         this.renumbering = renumbering;
         this.partitionIds = new PackedNumbers[index.head.partitions.size()];
@@ -54,7 +54,7 @@ final class SurvivingRecords implements IndexContent {
     }
 
     private void read(ByteSource leaf, Records into) {
-        int count = leaf.readCount(Leaf.MOST_ENTRIES);
+        int count = leaf.readCount(LeafReader.MOST_ENTRIES);
         packedKeys.open(leaf, count);
         int live = findLive(PackedNumbers.readFrom(leaf, count), count);
         keys.clear();
@@ -89,7 +89,8 @@ final class SurvivingRecords implements IndexContent {
         }
         int pathCode = (int) entries.pathCodes().get(place);
         int codeAndFlags = (int) entries.partitionCodes().get(place);
-        into.bytes.write(page, entries.textStart(place), Leaf.textBytes(index.head.shapes, pathCode, codeAndFlags));
+        into.bytes.write(
+                page, entries.textStart(place), LeafReader.textBytes(index.head.shapes, pathCode, codeAndFlags));
         into.setEntry(entries.sizes().get(place), entries.times().get(place), pathCode, codeAndFlags);
     }
 

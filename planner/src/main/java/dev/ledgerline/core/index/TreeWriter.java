@@ -22,7 +22,7 @@ final class TreeWriter {
     private static final int MOST_WAITING_BYTES = 256 << 10;
     private static final int MOST_ROOT_BYTES = 4 << 20;
 
-    private final PieceWriter pieces;
+    private final IndexPieceWriter pieces;
     final LeafWriter leaves;
     private final Intervals leafHulls;
     private final long[] leafAddresses = new long[MOST_LEAVES_OF_BRANCH];
@@ -31,7 +31,7 @@ final class TreeWriter {
     private final LongStream.Builder branchAddresses = LongStream.builder();
     private int waitingBytes;
 
-    TreeWriter(FacetStreams column, boolean withEntries, PieceWriter pieces) {
+    TreeWriter(FacetStreams column, boolean withEntries, IndexPieceWriter pieces) {
         this.pieces = pieces;
         this.leaves = new LeafWriter(column, withEntries);
         this.leafHulls = column.newIntervals();
@@ -58,7 +58,7 @@ final class TreeWriter {
     private void endBranch() {
         int count = leafHulls.size();
         long[] offsets = new long[count + 1];
-        Arrays.setAll(offsets, i -> i < count ? Pages.offsetOf(leafAddresses[i]) : pieces.offset());
+        Arrays.setAll(offsets, i -> i < count ? WantedPages.offsetOf(leafAddresses[i]) : pieces.offset());
         ByteSink branch = new ByteSink(2 << 10);
         branch.writeVarint(count);
         leafHulls.pack(branch);

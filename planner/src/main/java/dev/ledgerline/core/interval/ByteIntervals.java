@@ -1,6 +1,6 @@
 package dev.ledgerline.core.interval;
 
-import dev.ledgerline.core.condition.Keys;
+import dev.ledgerline.core.condition.SortKeys;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.BytesVector;
 import dev.ledgerline.core.run.codec.Int128Vector;
@@ -88,14 +88,14 @@ final class ByteIntervals extends Intervals {
         data[at] = KEY;
         ShortBytes.append(text, start, data, at + 1, covering < 0 ? length : covering);
         if (covering >= 0) {
-            data[at + 1 + covering] = Keys.ABOVE_ALL_TEXT;
+            data[at + 1 + covering] = SortKeys.ABOVE_ALL_TEXT;
         }
     }
 
     private void putNumber(int end, long high, long low) {
-        int at = claim(end, 1 + Keys.NUMBER_BYTES);
+        int at = claim(end, 1 + SortKeys.NUMBER_BYTES);
         data[at] = KEY;
-        Keys.putNumber(high, low, data, at + 1);
+        SortKeys.putNumber(high, low, data, at + 1);
     }
 
     @Override

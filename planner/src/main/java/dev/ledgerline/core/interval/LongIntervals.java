@@ -1,6 +1,6 @@
 package dev.ledgerline.core.interval;
 
-import dev.ledgerline.core.condition.Keys;
+import dev.ledgerline.core.condition.SortKeys;
 import dev.ledgerline.core.run.codec.BitPacking;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
@@ -45,7 +45,7 @@ final class LongIntervals extends Intervals {
         if (values instanceof DoubleVector doubles) {
             double[] numbers = doubles.values();
             for (int i = 0; i < held; i++) {
-                keys[size + i] = Keys.ordinal(numbers[i]);
+                keys[size + i] = SortKeys.ordinal(numbers[i]);
             }
         } else {
             System.arraycopy(((LongVector) values).values(), 0, keys, size, held);

@@ -2,7 +2,7 @@ package dev.ledgerline.core.interval;
 
 import static dev.ledgerline.core.interval.BranchFree.signIfLess;
 
-import dev.ledgerline.core.condition.Keys;
+import dev.ledgerline.core.condition.SortKeys;
 import dev.ledgerline.core.condition.Staircase;
 import java.math.BigInteger;
 import java.util.List;
@@ -33,8 +33,9 @@ final class LongSieve implements Sieve {
         for (int i = 0; i < floors.length; i++) {
             byte[] from = steps.get(i).from();
             byte[] until = steps.get(i).until();
-            BigInteger floor = from == null ? LEAST : Keys.toNumber(from);
-            BigInteger ceiling = until == null ? GREATEST : Keys.toNumber(until).subtract(BigInteger.ONE);
+            BigInteger floor = from == null ? LEAST : SortKeys.toNumber(from);
+            BigInteger ceiling =
+                    until == null ? GREATEST : SortKeys.toNumber(until).subtract(BigInteger.ONE);
             if (floor.compareTo(GREATEST) > 0 || ceiling.compareTo(LEAST) < 0) {
                 return null;
             }

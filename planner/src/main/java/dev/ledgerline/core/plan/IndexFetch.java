@@ -3,7 +3,7 @@ package dev.ledgerline.core.plan;
 import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.index.ColumnIndex;
 import dev.ledgerline.core.index.IndexReader;
-import dev.ledgerline.core.index.Pages;
+import dev.ledgerline.core.index.WantedPages;
 import dev.ledgerline.core.interval.Sieve;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.runtime.Cores;
@@ -21,7 +21,7 @@ final class IndexFetch {
 
     private static final int MOST_RANGES = 8192;
 
-    private record Search(ColumnIndex index, Pages underRoot) {}
+    private record Search(ColumnIndex index, WantedPages underRoot) {}
 
     private final Cores cores;
     private final IndexUse indexUse;
@@ -51,7 +51,7 @@ final class IndexFetch {
 
     private void add(ColumnIndex index, Sieve sieve) {
         if (searches.size() < MOST_SEARCHES && ranges.size() < MOST_RANGES && index.canAnswer(sieve)) {
-            Pages underRoot = reader.searchRoot(index, sieve);
+            WantedPages underRoot = reader.searchRoot(index, sieve);
             if (!IndexProbe.isBroad(index, underRoot, sieve)) {
                 searches.add(new Search(index, underRoot));
                 index.locate(underRoot, ranges);
@@ -72,7 +72,7 @@ final class IndexFetch {
         CachedObject.fetchAll(ranges);
         ranges.clear();
         for (Search search : searches) {
-            Pages leaves = reader.findLeaves(search.index, search.underRoot, MOST_RANGES);
+            WantedPages leaves = reader.findLeaves(search.index, search.underRoot, MOST_RANGES);
             if (leaves != null && ranges.size() + leaves.count() <= MOST_RANGES) {
                 search.index.locate(leaves, ranges);
             }

@@ -3,8 +3,8 @@ package dev.ledgerline.core.plan;
 import dev.ledgerline.core.index.ColumnIndex;
 import dev.ledgerline.core.index.IndexReader;
 import dev.ledgerline.core.index.Matches;
-import dev.ledgerline.core.index.Pages;
 import dev.ledgerline.core.index.PartitionTest;
+import dev.ledgerline.core.index.WantedPages;
 import dev.ledgerline.core.interval.FacetReader;
 import dev.ledgerline.core.interval.Sieve;
 import java.util.List;
@@ -38,7 +38,7 @@ final class IndexProbe implements Probe {
     private final SectionPruner section;
     private final Supplier<Probe> byBlocks;
     private @Nullable Probe blocks;
-    private @Nullable Pages heldLeaves;
+    private @Nullable WantedPages heldLeaves;
     private long mostLeaves = -1;
 
     IndexProbe(
@@ -54,7 +54,7 @@ final class IndexProbe implements Probe {
         this.byBlocks = byBlocks;
     }
 
-    static boolean isBroad(ColumnIndex index, Pages underRoot, Sieve sieve) {
+    static boolean isBroad(ColumnIndex index, WantedPages underRoot, Sieve sieve) {
         return index.leavesPerRootEntry() > 1 && underRoot.count() > (long) FEW_BRANCHES * sieve.steps();
     }
 
@@ -67,8 +67,8 @@ final class IndexProbe implements Probe {
 
     private long mostLeaves() {
         if (mostLeaves < 0) {
-            Pages underRoot = searchRoot();
-            Pages leaves = isBroad(index, underRoot, term.filter.sieve())
+            WantedPages underRoot = searchRoot();
+            WantedPages leaves = isBroad(index, underRoot, term.filter.sieve())
                     ? null
                     : reader().findLeaves(index, underRoot, Long.MAX_VALUE);
             mostLeaves = leaves == null ? (long) underRoot.count() * index.leavesPerRootEntry() : leaves.count();
@@ -96,7 +96,7 @@ final class IndexProbe implements Probe {
         long affordable = isWhole && mostLeaves() <= Math.min(FEW_LEAVES, LEAVES_PER_SPARSE_BLOCK * candidates)
                 ? FEW_LEAVES
                 : affordableLeaves(candidates);
-        Pages leaves = heldLeaves != null || index.isDamaged()
+        WantedPages leaves = heldLeaves != null || index.isDamaged()
                 ? heldLeaves
                 : reader().findLeaves(index, searchRoot(), affordable);
         if (leaves == null || leaves.count() > affordable || index.isDamaged()) {
@@ -136,7 +136,7 @@ final class IndexProbe implements Probe {
         return LEAVES_PER_BLOCK * (1 + searchSteps / 2);
     }
 
-    private Pages searchRoot() {
+    private WantedPages searchRoot() {
         return reader().searchRoot(index, term.filter.sieve());
     }
 

@@ -511,13 +511,13 @@ class IndexTreeTest {
         home.create(name, ByteBuffer.wrap(content));
     }
 
-    private Pages leaves(ColumnIndex index, String sql) {
+    private WantedPages leaves(ColumnIndex index, String sql) {
         assertThat(index.canAnswer(filter(sql).sieve())).isTrue();
         return reader.findLeaves(index, reader.searchRoot(index, filter(sql).sieve()), Long.MAX_VALUE);
     }
 
     private Matches search(ColumnIndex index, String sql, List<PartitionTest> tests, int bytesToHold) {
-        Pages leaves = leaves(index, sql);
+        WantedPages leaves = leaves(index, sql);
         return leaves == null
                 ? null
                 : reader.search(index, leaves, tests, new Room(new AtomicInteger(bytesToHold)), () -> {});

@@ -10,7 +10,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.UpkeepSettings;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Keys;
-import dev.ledgerline.command.Folders;
+import dev.ledgerline.command.TemporaryFolders;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.Conformance;
 import dev.ledgerline.parquet.FileIdentity;
@@ -79,7 +79,7 @@ public final class FileWriter {
         }
         List<LocalFile> sorted = new StagedRows(engine, table, large, upkeep.targetFileBytes())
                 .write(Set.copyOf(LocalFile.entries(large)), file -> new RoaringBitmap());
-        LocalFile.paths(large).forEach(Folders::delete);
+        LocalFile.paths(large).forEach(TemporaryFolders::delete);
         return Stream.concat(sorted.stream(), written.stream().filter(file -> !large.contains(file)))
                 .toList();
     }
@@ -214,7 +214,7 @@ public final class FileWriter {
             } else {
                 String rows = "FROM read_parquet(%s, hive_partitioning = false)".formatted(Sql.text(file.name()));
                 cut.addAll(copy(rows, "ROW_GROUPS_PER_FILE " + KEYED_ROW_GROUPS));
-                Folders.delete(file.path());
+                TemporaryFolders.delete(file.path());
             }
         }
         return cut;

@@ -6,8 +6,8 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.condition.Facet;
-import dev.ledgerline.core.condition.Keys;
 import dev.ledgerline.core.condition.Rule;
+import dev.ledgerline.core.condition.SortKeys;
 import dev.ledgerline.parquet.ChangedColumns;
 import dev.ledgerline.parquet.RowGroups;
 import java.math.BigInteger;
@@ -95,6 +95,6 @@ public final class Needs {
             return file.textBound(group, path, isMaximum);
         }
         BigInteger number = file.wholeBound(group, path, facet.type(), isMaximum);
-        return number == null ? null : Keys.ofNumber(number);
+        return number == null ? null : SortKeys.ofNumber(number);
     }
 }

@@ -2,7 +2,7 @@ package dev.ledgerline.rows.data;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.command.Folders;
+import dev.ledgerline.command.TemporaryFolders;
 import dev.ledgerline.parquet.Excerpt;
 import dev.ledgerline.parquet.RowGroups;
 import dev.ledgerline.rows.duck.Jobs;
@@ -146,7 +146,7 @@ public final class Portions {
 
     void release(Portion portion, LocalFile fetched) {
         if (portion.isCopied()) {
-            Folders.delete(fetched.path());
+            TemporaryFolders.delete(fetched.path());
         }
     }
 

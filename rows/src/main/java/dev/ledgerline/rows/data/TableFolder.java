@@ -4,7 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.command.Folders;
+import dev.ledgerline.command.TemporaryFolders;
 import dev.ledgerline.core.cache.SpareFolder;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
@@ -229,7 +229,7 @@ public final class TableFolder {
     }
 
     public void release(List<LocalFile> fetched) {
-        fetched.stream().filter(file -> isRemote(file.entry())).forEach(file -> Folders.delete(file.path()));
+        fetched.stream().filter(file -> isRemote(file.entry())).forEach(file -> TemporaryFolders.delete(file.path()));
     }
 
     /** Stores newly written files durably and deletes the local ones. After a failure none of them is stored. */
@@ -237,7 +237,7 @@ public final class TableFolder {
         try {
             inParallel(written, file -> {
                 storeAt(location).putFile(file.entry().path(), file.path());
-                Folders.delete(file.path());
+                TemporaryFolders.delete(file.path());
             });
         } catch (LedgerlineException e) {
             discardAfter(e, LocalFile.entries(written));

@@ -3,7 +3,7 @@ package dev.ledgerline.rows.duck;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.ledgerline.command.Folders;
+import dev.ledgerline.command.TemporaryFolders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -65,7 +65,7 @@ public final class Scratch implements AutoCloseable {
             return;
         }
         try (lock) {
-            Folders.delete(Files.move(folder, folder.resolveSibling(folder.getFileName() + "-closed")));
+            TemporaryFolders.delete(Files.move(folder, folder.resolveSibling(folder.getFileName() + "-closed")));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -84,7 +84,7 @@ public final class Scratch implements AutoCloseable {
         try (FileChannel lock = FileChannel.open(lockFile, WRITE)) {
             Instant created = Files.getLastModifiedTime(lockFile).toInstant();
             if (created.plus(LOCKED_WITHIN).isBefore(Instant.now()) && lock.tryLock() != null) {
-                Folders.delete(folder);
+                TemporaryFolders.delete(folder);
             }
         } catch (IOException | UncheckedIOException e) {
             // It is another user's, or another process is removing it.

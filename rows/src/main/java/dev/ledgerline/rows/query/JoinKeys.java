@@ -7,8 +7,8 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
 import dev.ledgerline.rows.duck.Sql;
-import dev.ledgerline.rows.query.Matches.Match;
-import dev.ledgerline.rows.query.Matches.Scope;
+import dev.ledgerline.rows.query.Equalities.Match;
+import dev.ledgerline.rows.query.Equalities.Scope;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -83,7 +83,7 @@ final class JoinKeys {
             return sql;
         }
         JoinKeys keys = new JoinKeys(engine, tables, sql);
-        Matches.in(keys.tree, keys.syntax).stream().limit(MOST_MATCHES).forEach(keys::state);
+        Equalities.in(keys.tree, keys.syntax).stream().limit(MOST_MATCHES).forEach(keys::state);
         return keys.isChanged ? keys.sql() : sql;
     }
 
@@ -133,7 +133,7 @@ final class JoinKeys {
                 });
         return expression -> Syntax.nodesOf(expression).allMatch(node -> {
             JsonNode names = node.path("column_names");
-            boolean isQualified = names.size() > 1 && names.get(0).asText().equalsIgnoreCase(Matches.aliasOf(table));
+            boolean isQualified = names.size() > 1 && names.get(0).asText().equalsIgnoreCase(Equalities.aliasOf(table));
             return node.has("column_names")
                     ? (names.size() == 1 || isQualified)
                             && columns.contains(names.get(isQualified ? 1 : 0).asText())

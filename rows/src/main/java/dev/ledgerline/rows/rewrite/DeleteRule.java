@@ -6,11 +6,11 @@ import dev.ledgerline.rows.duck.Engine;
 import java.time.Instant;
 
 /** Drops the rows for which a condition is true. */
-record DeleteRule(Selection selection) implements RowRule {
+record DeleteRule(MatchingRows selection) implements RowRule {
     /** Checks the condition, in the command and again in every worker. */
     static DeleteRule of(Engine engine, String tableName, TableDefinition table, String where, Instant now) {
         RowExpression.stopClock(engine, now);
-        return new DeleteRule(new Selection(engine, tableName, table, where));
+        return new DeleteRule(new MatchingRows(engine, tableName, table, where));
     }
 
     @Override

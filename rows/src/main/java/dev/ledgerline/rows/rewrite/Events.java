@@ -10,7 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Puts the source rows that share a key, its events, in the order in which {@link Fold} applies them. */
+/** Puts the source rows that share a key, its events, in the order in which {@link EventFold} applies them. */
 final class Events {
     /** Takes the place of {@link UpsertRule#ROW_NUMBER}, and is the same for all events of a key. */
     static final String KEY_NUMBER = "ledgerline$key";

@@ -186,9 +186,9 @@ final class MergeDriver {
     }
 
     private PreparedMerge complete(
-            Task.Own own, TableInfo described, MergeInfo opened, Work work, Consumer<Staging> prepare) {
+            Task.Own own, TableInfo described, MergeInfo opened, Work work, Consumer<MergeNotes> prepare) {
         MergeClient merge = table.merge(opened.id());
-        Staging staging = new Staging(store(), opened.id());
+        MergeNotes staging = new MergeNotes(store(), opened.id());
         try {
             prepare.accept(staging);
             TableInfo read = described.version() == opened.readVersion()
@@ -214,7 +214,7 @@ final class MergeDriver {
     }
 
     /** Nobody else knows its work, so it takes no lease and leaves no note. */
-    private Task.Counts completeAlone(Task.Own own, TableInfo read, MergeInfo opened, Work work, Staging staging) {
+    private Task.Counts completeAlone(Task.Own own, TableInfo read, MergeInfo opened, Work work, MergeNotes staging) {
         try {
             return Task.run(own, table, read, opened, work, 0);
         } catch (LedgerlineException e) {
@@ -224,12 +224,12 @@ final class MergeDriver {
         }
     }
 
-    private Task.Counts completeWithWorkers(TableInfo read, MergeInfo opened, Work work, Staging staging) {
+    private Task.Counts completeWithWorkers(TableInfo read, MergeInfo opened, Work work, MergeNotes staging) {
         try {
             completeTasks(read, opened, work, staging);
         } catch (LedgerlineException e) {
             if (hasLostSource(work)) {
-                if (Sweep.isOpen(table, opened.id())) {
+                if (MergeLeftovers.isOpen(table, opened.id())) {
                     throw LedgerlineException.conflict(
                             "The merge's source was deleted from the table's folder. Nothing was changed.",
                             read.version());
@@ -260,7 +260,7 @@ final class MergeDriver {
         return (int) Math.max(1, Math.min(wanted, Math.min(files, MAX_TASKS)));
     }
 
-    private void completeTasks(TableInfo read, MergeInfo opened, Work work, Staging staging) {
+    private void completeTasks(TableInfo read, MergeInfo opened, Work work, MergeNotes staging) {
         for (List<Integer> missing = opened.missingTasks();
                 !missing.isEmpty();
                 missing = missingTasks(opened, staging)) {
@@ -289,8 +289,8 @@ final class MergeDriver {
         }
     }
 
-    private List<Integer> missingTasks(MergeInfo opened, Staging staging) {
-        MergeInfo info = Sweep.describeUnlessDropped(table, opened.id());
+    private List<Integer> missingTasks(MergeInfo opened, MergeNotes staging) {
+        MergeInfo info = MergeLeftovers.describeUnlessDropped(table, opened.id());
         if (info == null) {
             String failure = staging.failure();
             throw failure != null
@@ -300,7 +300,7 @@ final class MergeDriver {
         return info.missingTasks().stream().sorted().toList();
     }
 
-    private static Task.Counts addUp(Staging staging, int tasks) {
+    private static Task.Counts addUp(MergeNotes staging, int tasks) {
         Task.Counts total = new Task.Counts(0, 0, 0, 0, 0);
         for (int task = 0; task < tasks; task++) {
             byte[] note = staging.get(Task.Counts.noteOf(task));
@@ -315,10 +315,10 @@ final class MergeDriver {
     /** The outcome stands whatever happens here, and the table's next upsert or delete sweeps again. */
     private void cleanUp(MergeClient merge) {
         try {
-            if (Sweep.isOpen(table, merge.id())) {
+            if (MergeLeftovers.isOpen(table, merge.id())) {
                 merge.abandon();
             }
-            Sweep.run(table, store());
+            MergeLeftovers.run(table, store());
         } catch (RuntimeException e) {
             LOG.warn("Could not clean up after the merge {}: {}", merge.id(), e.getMessage());
         }

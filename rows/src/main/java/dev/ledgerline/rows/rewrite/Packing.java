@@ -10,7 +10,7 @@ import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.client.Turn;
-import dev.ledgerline.command.Folders;
+import dev.ledgerline.command.TemporaryFolders;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.NewFiles;
@@ -283,7 +283,7 @@ final class Packing {
                 stored = new NewFiles(folder, read.id(), written);
                 translation = new Translation(leftOut, stored.entries());
             } else {
-                LocalFile.paths(written).forEach(Folders::delete);
+                LocalFile.paths(written).forEach(TemporaryFolders::delete);
             }
             return reduces;
         }

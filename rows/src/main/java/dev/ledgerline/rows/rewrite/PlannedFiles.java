@@ -61,7 +61,7 @@ final class PlannedFiles {
                 plan.forEach(file -> hashes.add(file.path().hashCode()));
             } catch (LedgerlineException e) {
                 // A merge whose columns have changed gets a conflict here, and can never commit.
-                if (e.code() != ErrorCode.CONFLICT && Sweep.isOpen(table, merge.id())) {
+                if (e.code() != ErrorCode.CONFLICT && MergeLeftovers.isOpen(table, merge.id())) {
                     throw e;
                 }
                 return new RoaringBitmap();

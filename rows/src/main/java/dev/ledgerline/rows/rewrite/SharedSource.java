@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class SharedSource {
     private static final Logger LOG = LoggerFactory.getLogger(SharedSource.class);
 
-    private final String name = Staging.newSourceName();
+    private final String name = MergeNotes.newSourceName();
     private final Store store;
     private final String tableId;
     private final Path rows;
@@ -44,7 +44,7 @@ final class SharedSource {
     }
 
     /** From now on, it goes with that merge. */
-    void handTo(Staging merge, long readVersion) {
+    void handTo(MergeNotes merge, long readVersion) {
         if (noteNames != null) {
             merge.announce(tableId, readVersion, List.of(name));
             notes.withdraw(noteNames);

@@ -60,7 +60,7 @@ public final class Statements implements StatementHandler {
 
     /** Works on a copy, which a store makes without following a link. */
     private static PreparedMerge withSource(TableInfo table, RowChange change, Function<Path, PreparedMerge> prepare) {
-        String source = Staging.requireSourceName(required(change.source(), "source"));
+        String source = MergeNotes.requireSourceName(required(change.source(), "source"));
         try (Scratch scratch = new Scratch()) {
             Path copy = scratch.newPath();
             try {
@@ -100,7 +100,7 @@ public final class Statements implements StatementHandler {
 
         private boolean mayBeOpen() {
             try {
-                return Sweep.isOpen(table, prepared.merge().id());
+                return MergeLeftovers.isOpen(table, prepared.merge().id());
             } catch (LedgerlineException unanswered) {
                 return true;
             }

@@ -47,7 +47,7 @@ public final class Task {
     private final TableDefinition table;
     private final TableFolder folder;
     private final FileWriter writer;
-    private final Staging staging;
+    private final MergeNotes staging;
     private final List<DataFile> added = new ArrayList<>();
     private final List<String> removed = new ArrayList<>();
     private long matchedRows;
@@ -91,7 +91,7 @@ public final class Task {
         table = read.definition();
         folder = new TableFolder(read.location());
         writer = new FileWriter(engine, table, FileWriter.DEFAULT_FILE_BYTES);
-        staging = new Staging(folder.store(), merge.id());
+        staging = new MergeNotes(folder.store(), merge.id());
     }
 
     /** Whether a lease is for a task of an upsert or a delete. */
@@ -105,7 +105,7 @@ public final class Task {
     public static void carryOut(LedgerlineClient client, Lease lease) {
         TableClient table = client.table(lease.table()).withDeletionVectors();
         MergeClient merge = table.merge(lease.id());
-        MergeInfo info = Sweep.describe(table, lease.id());
+        MergeInfo info = MergeLeftovers.describe(table, lease.id());
         if (info == null || !info.missingTasks().contains(lease.task())) {
             return;
         }
@@ -113,10 +113,10 @@ public final class Task {
             TableInfo read = asRead(table, info);
             run(table, read, info, Work.of(Objects.requireNonNull(lease.work())), lease.task());
         } catch (LedgerlineException e) {
-            if (!Sweep.isOpen(table, lease.id())) {
+            if (!MergeLeftovers.isOpen(table, lease.id())) {
                 return; // Others finished first, and the source has been swept away.
             }
-            Staging staging = new Staging(new TableFolder(table.describe().location()).store(), info.id());
+            MergeNotes staging = new MergeNotes(new TableFolder(table.describe().location()).store(), info.id());
             if (e.code() == ErrorCode.BAD_REQUEST) {
                 staging.reportFailure(e.detail());
                 merge.abandon();

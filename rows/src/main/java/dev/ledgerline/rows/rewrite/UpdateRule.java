@@ -21,7 +21,7 @@ final class UpdateRule implements RowRule {
     private final Engine engine;
     private final String tableName;
     private final TableDefinition table;
-    private final Selection selection;
+    private final MatchingRows selection;
     private final String noRows;
     private final String columns;
 
@@ -34,7 +34,7 @@ final class UpdateRule implements RowRule {
             throw LedgerlineException.badRequest("Name at least one column to set.");
         }
         RowExpression.stopClock(engine, work.now());
-        selection = new Selection(engine, tableName, table, work.where());
+        selection = new MatchingRows(engine, tableName, table, work.where());
         requireKnown(table.schema(), work.set(), 0);
         noRows = "FROM (%s) AS %s".formatted(FileScan.of(engine, table, List.of()), Sql.name(tableName));
         columns = Sql.list(table.schema(), column -> {
@@ -50,7 +50,7 @@ final class UpdateRule implements RowRule {
         });
     }
 
-    Selection selection() {
+    MatchingRows selection() {
         return selection;
     }
 

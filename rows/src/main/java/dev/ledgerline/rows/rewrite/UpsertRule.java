@@ -35,7 +35,7 @@ final class UpsertRule implements RowRule {
     private final String source;
 
     /** Applies the others, if there are any. */
-    private final @Nullable Fold fold;
+    private final @Nullable EventFold fold;
 
     private final String sameKey;
     private final RoaringBitmap matched = new RoaringBitmap();
@@ -54,7 +54,7 @@ final class UpsertRule implements RowRule {
         if (engine.columnsOf("FROM " + staged, (name, type) -> name).contains(Events.STEP)) {
             source = "(SELECT *, %s AS %s FROM %s WHERE %s IS NULL)"
                     .formatted(Events.KEY_NUMBER, ROW_NUMBER, staged, Events.STEP);
-            fold = new Fold(
+            fold = new EventFold(
                     table, work, conditions, "(FROM %s WHERE %s IS NOT NULL)".formatted(staged, Events.STEP), sameKey);
         } else {
             source = staged;
@@ -110,7 +110,7 @@ final class UpsertRule implements RowRule {
             String kept = "FROM (%s) SEMI JOIN (FROM %s WHERE NOT %s) USING (%s)"
                     .formatted(scan, matches, IS_DELETED, FileScan.ROW_ID);
             rows += " LEFT JOIN (%s) USING (%s)".formatted(fold.changed(kept), FileScan.ROW_ID);
-            extra = "CASE WHEN %s.%s IS NOT TRUE THEN %s END".formatted(Fold.ROW, Fold.IS_NEW, extra);
+            extra = "CASE WHEN %s.%s IS NOT TRUE THEN %s END".formatted(EventFold.ROW, EventFold.IS_NEW, extra);
         }
         return "SELECT %s, %s AS %s FROM %s WHERE %s IS NOT TRUE"
                 .formatted(Sql.list(table.schema(), this::updated), extra, ExtraFields.COLUMN, rows, IS_DELETED);
@@ -185,7 +185,7 @@ final class UpsertRule implements RowRule {
         String name = Sql.name(column.name());
         String value = new Patch(work, "given").of(column, "held." + name);
         if (fold != null) {
-            value = "CASE WHEN %s IS NULL THEN %s ELSE %s END".formatted(Fold.ROW, value, fold.valueOf(column));
+            value = "CASE WHEN %s IS NULL THEN %s ELSE %s END".formatted(EventFold.ROW, value, fold.valueOf(column));
         }
         return value + " AS " + name;
     }

@@ -75,7 +75,7 @@ sealed interface Work {
     static Work of(JsonNode json) {
         Work work = Json.mapper().convertValue(json, Work.class);
         if (work instanceof WithSource bringing) {
-            Staging.requireSourceName(String.valueOf(bringing.source()));
+            MergeNotes.requireSourceName(String.valueOf(bringing.source()));
         }
         return work;
     }

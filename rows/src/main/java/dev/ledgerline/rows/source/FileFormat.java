@@ -33,13 +33,13 @@ enum FileFormat {
         if (!Files.isRegularFile(file)) {
             throw refusal(file, Files.exists(file) ? "is not a regular file." : "does not exist.");
         }
-        String name = Compression.plainName(file);
+        String name = Unpacking.plainName(file);
         String start;
         try (InputStream stored = Files.newInputStream(file)) {
             if (startOf(stored).startsWith("PAR1")) {
                 return PARQUET;
             }
-            try (InputStream unpacked = Compression.open(file)) {
+            try (InputStream unpacked = Unpacking.open(file)) {
                 start = startOf(unpacked);
             }
         } catch (IOException e) {

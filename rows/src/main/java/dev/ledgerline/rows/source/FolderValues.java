@@ -15,27 +15,27 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a table's columns the values of {@link Folders}, where the rows themselves leave them out. */
+/** Gives a table's columns the values of {@link StatedFolders}, where the rows themselves leave them out. */
 final class FolderValues {
     private static final Logger LOG = LoggerFactory.getLogger(FolderValues.class);
 
     private final TableDefinition table;
-    private final Folders folders;
+    private final StatedFolders folders;
     private final @Nullable List<Field> keys;
     private final @Nullable String nullText;
     private final TextValues values;
-    private final Map<Field, Folders.Column> byColumn = new LinkedHashMap<>();
+    private final Map<Field, StatedFolders.Column> byColumn = new LinkedHashMap<>();
 
     /** @param keys those of a merge, or null for an append */
     FolderValues(TableDefinition table, List<Path> files, TextOptions options, @Nullable List<Field> keys) {
         this.table = table;
         this.keys = keys;
-        folders = new Folders(files, options);
+        folders = new StatedFolders(files, options);
         nullText = options.nullText();
         // Programs spell these names, whatever marks the text in the files has.
         NumberText numbers = new NumberText(new TextOptions(null, null, false, null, true, options.zeroPadded()));
         values = new TextValues(numbers, new TimeText(options.dateFormat()), Set.of(DecimalMark.POINT));
-        for (Folders.Column folder : folders.columns()) {
+        for (StatedFolders.Column folder : folders.columns()) {
             Optional<Field> column = Source.find(table, folder.name());
             if (column.isPresent()) {
                 if (byColumn.put(column.get(), folder) != null) {
@@ -65,7 +65,7 @@ final class FolderValues {
     /** The value of one of those, as {@link TextValues} gives it. */
     @Nullable
     Object of(Path file, Field column) {
-        Folders.Column folder = Objects.requireNonNull(byColumn.get(column));
+        StatedFolders.Column folder = Objects.requireNonNull(byColumn.get(column));
         if (keys != null && !keys.contains(column) && !folders.isChosen()) {
             throw refusal(
                     folder, file, "the merge may be meant to set the column '" + column.name() + "', or to keep it.");
@@ -90,8 +90,8 @@ final class FolderValues {
         }
     }
 
-    private static LedgerlineException refusal(Folders.Column folder, Path file, String problem) {
+    private static LedgerlineException refusal(StatedFolders.Column folder, Path file, String problem) {
         return LedgerlineException.badRequest(
-                "%s, folder %s=VALUE: %s%s".formatted(file, folder.name(), problem, Folders.CHOICE));
+                "%s, folder %s=VALUE: %s%s".formatted(file, folder.name(), problem, StatedFolders.CHOICE));
     }
 }

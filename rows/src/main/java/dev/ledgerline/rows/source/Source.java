@@ -132,7 +132,7 @@ public record Source(String select, List<Field> columns, Absences absences, List
         if (columns.isEmpty()) {
             throw LedgerlineException.badRequest(file + " is empty, so no table can be created from it.");
         }
-        return new Folders(files, options)
+        return new StatedFolders(files, options)
                 .extend(columns, chosen, name -> partitionBy.stream().anyMatch(name::equalsIgnoreCase));
     }
 
@@ -153,7 +153,7 @@ public record Source(String select, List<Field> columns, Absences absences, List
                                 .filter(column -> isWanted.test(column.name()))
                                 .toList()
                         : SchemaGuess.ofSome(textFile(file, format, options, name -> find(table, name)), isWanted));
-        for (Folders.Column folder : new Folders(List.of(file), options).columns()) {
+        for (StatedFolders.Column folder : new StatedFolders(List.of(file), options).columns()) {
             if (isWanted.test(folder.name())
                     && own.stream().noneMatch(column -> column.name().equalsIgnoreCase(folder.name()))) {
                 own.add(folder.asField());

@@ -62,7 +62,7 @@ abstract class TextFile {
     /** The file's characters, after any byte order mark. */
     final Reader text() throws IOException {
         BOMInputStream bytes = BOMInputStream.builder()
-                .setInputStream(Compression.open(path))
+                .setInputStream(Unpacking.open(path))
                 .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
                 .get();
         try {

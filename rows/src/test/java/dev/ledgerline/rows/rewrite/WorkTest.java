@@ -27,7 +27,7 @@ class WorkTest {
 
     @Test
     void thatOneItReads() {
-        assertThat(upsertOf(Staging.newSourceName())).isInstanceOf(Work.Upsert.class);
+        assertThat(upsertOf(MergeNotes.newSourceName())).isInstanceOf(Work.Upsert.class);
     }
 
     private static Work upsertOf(String source) {

@@ -22,13 +22,13 @@ final class Dispatcher extends Handler.Abstract {
 
     private final Traffic traffic;
     private final Site site;
-    private final Router router;
+    private final RouteTable router;
     private volatile boolean draining;
 
     Dispatcher(Traffic traffic, Site site) {
         this.traffic = traffic;
         this.site = site;
-        this.router = new Router(site.routes());
+        this.router = new RouteTable(site.routes());
     }
 
     void refuseNewRequests() {
@@ -73,7 +73,7 @@ final class Dispatcher extends Handler.Abstract {
     }
 
     private void dispatch(Exchange exchange, String method, String path) {
-        Router.Match match = router.find(method, path);
+        RouteTable.Match match = router.find(method, path);
         if (match == null) {
             site.guard().accept(exchange, Role.READ);
             exchange.fail(noRoute(exchange, method, path), null);

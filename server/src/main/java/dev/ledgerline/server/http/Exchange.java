@@ -90,7 +90,7 @@ public final class Exchange implements Caller {
         this.steps = new Steps(this, endPoint);
     }
 
-    void bind(Router.Match match) {
+    void bind(RouteTable.Match match) {
         path = new Parameters(match.pathValues());
         String name = path.optionalText("table");
         List<String> namespace = path.levels("namespace");

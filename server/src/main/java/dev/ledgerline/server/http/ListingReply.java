@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a {@link Listing}. Nobody knows beforehand whether a plan is small, so each starts among the small reads and
+ * Sends a {@link ListingSource}. Nobody knows beforehand whether a plan is small, so each starts among the small reads and
  * is collected in memory. One that ends there goes out whole, and however slow its reader, holds only its own bytes.
  * One that outgrows the limit needs a place among the streams. If none is free it gives up all that it holds, waits
  * for one, and starts over.
@@ -31,7 +31,7 @@ public final class ListingReply {
 
     private final Exchange exchange;
     private final String contentType;
-    private final Listing listing;
+    private final ListingSource listing;
     private final BufferBudget.Account account;
 
     /** Copies, still open for writing. */
@@ -44,9 +44,9 @@ public final class ListingReply {
     private @Nullable Rest rest;
 
     /** A source that has more to give, and the piece of it that did not fit. */
-    private record Rest(Listing.Source source, ByteBuffer piece) {}
+    private record Rest(ListingSource.Source source, ByteBuffer piece) {}
 
-    private ListingReply(Exchange exchange, String contentType, Listing listing) {
+    private ListingReply(Exchange exchange, String contentType, ListingSource listing) {
         this.exchange = exchange;
         this.contentType = contentType;
         this.listing = listing;
@@ -55,7 +55,7 @@ public final class ListingReply {
     }
 
     /** To be called from a step that runs in a lane. */
-    public static void send(Exchange exchange, String contentType, Listing listing) {
+    public static void send(Exchange exchange, String contentType, ListingSource listing) {
         new ListingReply(exchange, contentType, listing).start();
     }
 
@@ -63,14 +63,14 @@ public final class ListingReply {
      * Like {@link #send}, for a listing that has no end line and gives the same bytes each time. Where there are no
      * chunks, a long one is produced twice, so that its length can go first.
      */
-    public static void sendUnframed(Exchange exchange, String contentType, Listing listing) {
+    public static void sendUnframed(Exchange exchange, String contentType, ListingSource listing) {
         ListingReply reply = new ListingReply(exchange, contentType, listing);
         reply.measures = !exchange.hasChunks();
         reply.start();
     }
 
     /** The same for one whose bytes differ each time. Where there are no chunks, a long one goes through {@code disk}. */
-    public static void sendSpooled(Exchange exchange, String contentType, Listing listing, LocalDisk disk) {
+    public static void sendSpooled(Exchange exchange, String contentType, ListingSource listing, LocalDisk disk) {
         ListingReply reply = new ListingReply(exchange, contentType, listing);
         reply.spoolDisk = exchange.hasChunks() ? null : disk;
         reply.start();
@@ -133,7 +133,7 @@ public final class ListingReply {
         });
     }
 
-    private void collect(Listing.Source source, int limitBytes) {
+    private void collect(ListingSource.Source source, int limitBytes) {
         reset();
         try {
             for (ByteBuffer piece = source.next(); piece != null; piece = source.next()) {
@@ -189,7 +189,7 @@ public final class ListingReply {
             });
             return;
         }
-        Listing.Source source = rest.source;
+        ListingSource.Source source = rest.source;
         content.add(rest.piece);
         exchange.begin(200, contentType, measuredBytes);
         exchange.write(content, false, () -> {
@@ -201,7 +201,7 @@ public final class ListingReply {
     /**
      * Stays on this thread while the socket takes each piece at once, since waking another takes as long as a piece.
      */
-    private void sendNext(Listing.Source source) {
+    private void sendNext(ListingSource.Source source) {
         for (int turn = 0; turn < PIECES_PER_TURN; turn++) {
             ByteBuffer piece;
             try {
@@ -230,7 +230,7 @@ public final class ListingReply {
     }
 
     /** The transfer is left unfinished in any case, so that no client takes a part for the whole. */
-    private void breakOff(Listing.Source source, RuntimeException failure) {
+    private void breakOff(ListingSource.Source source, RuntimeException failure) {
         Problem problem = Problem.of(failure);
         boolean isDamage = problem.code() == ErrorCode.CORRUPT;
         if (isDamage) {
@@ -256,7 +256,7 @@ public final class ListingReply {
         collectedBytes = 0;
         account.close();
         if (rest != null) {
-            Listing.Source source = rest.source;
+            ListingSource.Source source = rest.source;
             rest = null;
             source.close();
         }

@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** All of another source, on the local disk. If the disk has changed it, its last piece is withheld. */
-final class SpooledSource implements Listing.Source {
+final class SpooledSource implements ListingSource.Source {
     private static final String NAME = "reply";
 
     private final Spill spill;
@@ -23,7 +23,7 @@ final class SpooledSource implements Listing.Source {
     }
 
     /** Reads {@code source} to its end, and closes it. */
-    static SpooledSource of(Listing.Source source, LocalDisk disk) {
+    static SpooledSource of(ListingSource.Source source, LocalDisk disk) {
         SpooledSource spooled = new SpooledSource(disk.newSpill());
         try (source;
                 Upload upload = spooled.spill.upload(NAME)) {

@@ -188,7 +188,7 @@ final class FileCheck {
             BiPredicate<Pages, StoredChunk> test,
             String problem) {
         List<String> path = storedPathOf(leaf);
-        FileSearch.Test anyChunk = (file, size) -> {
+        HazardSearch.Test anyChunk = (file, size) -> {
             boolean[] found = {false};
             StoredFooter footer = StoredFooter.of(
                     file.store(), file.name(), size, StoredFooter.SMALL_SCHEMA_BYTES, Set.of(path.get(0)), chunk -> {
@@ -200,8 +200,8 @@ final class FileCheck {
         search().requireNone(files, List.of(sought, path), anyChunk, problem);
     }
 
-    private FileSearch search() {
-        return new FileSearch(resources, readers, table, footers::folderOf);
+    private HazardSearch search() {
+        return new HazardSearch(resources, readers, table, footers::folderOf);
     }
 
     private List<String> storedPathOf(Leaf leaf) {

@@ -57,7 +57,7 @@ public final class Misreadings {
             harmed.put(some.run().ref().id(), some.rows());
         }
         if (client == Client.PYICEBERG) {
-            FileSearch search = new FileSearch(resources, readers, table, footers::folderOf);
+            HazardSearch search = new HazardSearch(resources, readers, table, footers::folderOf);
             files.forEach(some -> withNullLists.put(some.run().ref().id(), new NullLists(table).among(some, search)));
         }
         for (Selection some : files) {

@@ -34,7 +34,7 @@ record NullLists(TableInfo table) {
     }
 
     /** The rows of the files that may have one, in any column. */
-    RoaringBitmap among(Selection files, FileSearch search) {
+    RoaringBitmap among(Selection files, HazardSearch search) {
         RoaringBitmap found = new RoaringBitmap();
         table.schema().stream()
                 .filter(column -> StructLists.areIn(column.type()))
@@ -46,11 +46,11 @@ record NullLists(TableInfo table) {
         return List.of(StructLists.NULL, column.physicalName());
     }
 
-    private static FileSearch.Test test(Field column) {
+    private static HazardSearch.Test test(Field column) {
         return (file, size) -> StructLists.NULL.mayBeIn(file, size, column.physicalName());
     }
 
-    void requireNoneRead(Collection<Selection> files, BitSet selected, FileSearch search) {
+    void requireNoneRead(Collection<Selection> files, BitSet selected, HazardSearch search) {
         selected.stream()
                 .filter(position -> position < table.schema().size())
                 .mapToObj(table.schema()::get)

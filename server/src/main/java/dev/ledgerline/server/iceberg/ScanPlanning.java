@@ -29,8 +29,8 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
-import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.ListingSource;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.iceberg.FloatTerms.Doubt;
 import dev.ledgerline.server.iceberg.TaskFormat.DeleteFile;
@@ -197,7 +197,7 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                     if (!view.tableId().equals(page.tableId())) {
                         throw LedgerlineException.notFound("The table that this plan was made for has been dropped.");
                     }
-                    Listing.Source files = ScanSource.open(
+                    ListingSource.Source files = ScanSource.open(
                             table,
                             conditionOf(page, view, newest),
                             condition -> scan(table, shown(table, newest, view), view, condition, page, fields));
@@ -336,11 +336,11 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
         }
     }
 
-    private static final class WithoutFirstComma implements Listing.Source {
-        private final Listing.Source source;
+    private static final class WithoutFirstComma implements ListingSource.Source {
+        private final ListingSource.Source source;
         private boolean isListOpening;
 
-        WithoutFirstComma(Listing.Source source) {
+        WithoutFirstComma(ListingSource.Source source) {
             this.source = source;
         }
 

@@ -20,7 +20,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.upkeep.vacuum.StockFolders;
 import dev.ledgerline.core.write.commit.StockAppend;
-import dev.ledgerline.server.http.Listing;
+import dev.ledgerline.server.http.ListingSource;
 import dev.ledgerline.server.routes.JsonList;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -72,7 +72,7 @@ final class TableMetadata {
             @Nullable OwnSnapshot own) {}
 
     /** The reply to "load table". Each version may have a schema of its own, so the schemas come last, one at a time. */
-    static Listing.Source load(
+    static ListingSource.Source load(
             Table table,
             TableInfo info,
             List<StreamMark> marks,

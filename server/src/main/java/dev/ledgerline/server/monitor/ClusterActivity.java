@@ -19,7 +19,7 @@ import org.eclipse.jetty.client.CompletableResponseListener;
 import org.eclipse.jetty.client.ContentResponse;
 import org.eclipse.jetty.client.Request;
 
-/** Adds up all members' {@link Activity}. They are asked only while somebody looks, and once a second at most. Thread-safe. */
+/** Adds up all members' {@link RecentActivity}. They are asked only while somebody looks, and once a second at most. Thread-safe. */
 final class ClusterActivity {
     private static final String OWN = Site.INTERNAL + "activity";
     private static final long PATIENCE_SECONDS = 2;
@@ -27,12 +27,12 @@ final class ClusterActivity {
 
     private final Members members;
     private final Function<String, Request> requests;
-    private final Supplier<Activity> own;
-    private CompletableFuture<Activity> latest = CompletableFuture.completedFuture(Activity.NONE);
+    private final Supplier<RecentActivity> own;
+    private CompletableFuture<RecentActivity> latest = CompletableFuture.completedFuture(RecentActivity.NONE);
     private boolean isDue = true;
 
     /** @param requests makes one to another coordinator's URL */
-    ClusterActivity(Members members, Function<String, Request> requests, Supplier<Activity> own) {
+    ClusterActivity(Members members, Function<String, Request> requests, Supplier<RecentActivity> own) {
         this.members = members;
         this.requests = requests;
         this.own = own;
@@ -63,13 +63,13 @@ final class ClusterActivity {
                 }));
     }
 
-    private synchronized CompletableFuture<Activity> current() {
+    private synchronized CompletableFuture<RecentActivity> current() {
         if (isDue && latest.isDone()) {
             isDue = false;
-            latest = CompletableFuture.completedFuture(Activity.NONE.plus(own.get()));
+            latest = CompletableFuture.completedFuture(RecentActivity.NONE.plus(own.get()));
             for (Member member : members.alive()) {
                 if (member.id() != members.id()) {
-                    latest = latest.thenCombine(ask(member), Activity::plus);
+                    latest = latest.thenCombine(ask(member), RecentActivity::plus);
                 }
             }
         }
@@ -77,21 +77,21 @@ final class ClusterActivity {
     }
 
     /** One that is silent, or of an earlier release, is left out of the count of coordinators too. */
-    private CompletableFuture<Activity> ask(Member member) {
+    private CompletableFuture<RecentActivity> ask(Member member) {
         Request request = requests.apply(member.address() + OWN).timeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
         return new CompletableResponseListener(request, MAX_REPLY_BYTES)
                 .send()
                 .thenApply(ClusterActivity::parse)
-                .exceptionally(failure -> Activity.NONE);
+                .exceptionally(failure -> RecentActivity.NONE);
     }
 
-    private static Activity parse(ContentResponse reply) {
+    private static RecentActivity parse(ContentResponse reply) {
         try {
             return reply.getStatus() == 200
-                    ? Json.mapper().readValue(reply.getContent(), Activity.class)
-                    : Activity.NONE;
+                    ? Json.mapper().readValue(reply.getContent(), RecentActivity.class)
+                    : RecentActivity.NONE;
         } catch (IOException e) {
-            return Activity.NONE;
+            return RecentActivity.NONE;
         }
     }
 }

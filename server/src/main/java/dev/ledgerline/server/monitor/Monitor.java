@@ -114,8 +114,8 @@ public final class Monitor {
         }
     }
 
-    private synchronized Activity activity() {
-        return new Activity(
+    private synchronized RecentActivity activity() {
+        return new RecentActivity(
                 1, rate(Sample::commits), rate(Sample::plans), requests.tables.current(), statements.roster());
     }
 

@@ -6,7 +6,7 @@ import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.table.View;
-import dev.ledgerline.server.http.Listing;
+import dev.ledgerline.server.http.ListingSource;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A source that reads an older version, and keeps its unfolded commits alive when the cache has long dropped them. Those
  * that read one copy of them, as a merge's tasks do, are charged once.
  */
-public record ChargedSource(Listing.Source source, Loan loan) implements Listing.Source {
-    public static ChargedSource of(Listing.Source source, View view, Cache cache) {
+public record ChargedSource(ListingSource.Source source, Loan loan) implements ListingSource.Source {
+    public static ChargedSource of(ListingSource.Source source, View view, Cache cache) {
         List<Run> tail = view.files().stream()
                 .map(MaskedRun::run)
                 .filter(run -> run.ref().isInline())

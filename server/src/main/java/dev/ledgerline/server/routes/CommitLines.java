@@ -20,7 +20,7 @@ import dev.ledgerline.core.run.Staging;
 import dev.ledgerline.core.run.StoredVectors;
 import dev.ledgerline.core.table.CommitView;
 import dev.ledgerline.core.table.Table;
-import dev.ledgerline.server.http.Listing;
+import dev.ledgerline.server.http.ListingSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The actions of consecutive versions as JSON Lines, in the order in which they are stored. */
-final class CommitLines implements Listing.Source {
+final class CommitLines implements ListingSource.Source {
     private static final int PIECE_BYTES = 128 << 10;
 
     /** Statistics are decoded a block at a time, which only a long step repays. */

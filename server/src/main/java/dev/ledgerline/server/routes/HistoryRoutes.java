@@ -6,8 +6,8 @@ import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
-import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.ListingSource;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
@@ -41,7 +41,7 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
         long limit = exchange.query().numberOr(Long.MAX_VALUE, "limit", 1, Long.MAX_VALUE);
         exchange.runIn(lanes.reads(), () -> {
             Table table = tables.open(exchange);
-            Listing actions =
+            ListingSource actions =
                     reader -> reader.accept(CommitLines.actionsOf(tables.resources(), table, version, skip, limit, end)
                             .knowingVectors(ClientFeatures.knowsVectors(exchange)));
             if (end) {
@@ -58,7 +58,7 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
         exchange.runIn(lanes.tasks(), () -> {
             Table table = tables.open(exchange);
             reply.send(reader -> table.readingEnded(version, view -> {
-                Listing.Source scan = reply.scan(table, view, null, view.definition(), new KeyRange(null, null));
+                ListingSource.Source scan = reply.scan(table, view, null, view.definition(), new KeyRange(null, null));
                 reader.accept(ChargedSource.of(scan, view, tables.resources().cache()));
                 return view;
             }));

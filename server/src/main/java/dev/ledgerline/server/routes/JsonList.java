@@ -4,14 +4,14 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.memory.Loan;
-import dev.ledgerline.server.http.Listing;
+import dev.ledgerline.server.http.ListingSource;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON object that ends in a list. The items are taken and written as the client reads them. */
-public final class JsonList implements Listing.Source {
+public final class JsonList implements ListingSource.Source {
     private static final int PIECE_BYTES = 64 << 10;
 
     private final Iterator<?> items;

@@ -9,8 +9,8 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.write.merge.MergePlan;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
-import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.ListingSource;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
@@ -111,7 +111,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         exchange.runIn(lanes.tasks(), () -> {
             Table table = tables.openToRead(exchange);
             reply.send(reader -> table.merges().reading(id(exchange), number, task -> {
-                Listing.Source scan = reply.scan(table, task.view(), task.where(), task.columns(), task.range());
+                ListingSource.Source scan = reply.scan(table, task.view(), task.where(), task.columns(), task.range());
                 reader.accept(
                         ChargedSource.of(scan, task.view(), tables.resources().cache()));
                 return task;

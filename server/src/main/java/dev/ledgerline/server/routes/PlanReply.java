@@ -15,8 +15,8 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.server.http.Exchange;
-import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.ListingSource;
 import dev.ledgerline.server.http.MediaTypes;
 import java.util.List;
 import org.eclipse.jetty.http.HttpHeader;
@@ -43,7 +43,7 @@ final class PlanReply {
     }
 
     /** The listing takes its sources from {@link #scan}. */
-    void send(Listing listing) {
+    void send(ListingSource listing) {
         if (mediaType.equals(MediaTypes.JSON_LINES)) {
             ListingReply.send(exchange, mediaType, listing);
         } else {
@@ -52,7 +52,7 @@ final class PlanReply {
         }
     }
 
-    Listing.Source scan(Table table, View view, @Nullable String where, TableDefinition columns, KeyRange range) {
+    ListingSource.Source scan(Table table, View view, @Nullable String where, TableDefinition columns, KeyRange range) {
         exchange.setHeader("Ledgerline-Version", view.version());
         exchange.setHeader("Ledgerline-Schema-Id", view.definition().schemaId());
         StatsColumns chosen =

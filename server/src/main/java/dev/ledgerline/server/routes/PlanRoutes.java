@@ -14,8 +14,8 @@ import dev.ledgerline.core.table.View;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;
-import dev.ledgerline.server.http.Listing;
 import dev.ledgerline.server.http.ListingReply;
+import dev.ledgerline.server.http.ListingSource;
 import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.Parameters;
 import dev.ledgerline.server.http.RequestBody;
@@ -97,7 +97,7 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
         KeyRange range = new KeyRange(request.from(), request.to());
         PlanReply reply = new PlanReply(exchange, tables, request.stats(), request.statsColumns());
         reply.send(reader -> table.readingAhead(request.at(), view -> {
-            Listing.Source scan = reply.scan(table, view, request.where(), view.definition(), range);
+            ListingSource.Source scan = reply.scan(table, view, request.where(), view.definition(), range);
             reader.accept(
                     request.at().isNewest()
                             ? scan
@@ -120,7 +120,8 @@ record PlanRoutes(Tables tables, Admission lanes, PlanSamples samples) {
     }
 
     /** A {@link SplitPlan}. */
-    private Listing.Source split(Exchange exchange, Table table, View view, @Nullable String sql, int filesPerSplit) {
+    private ListingSource.Source split(
+            Exchange exchange, Table table, View view, @Nullable String sql, int filesPerSplit) {
         ClientFeatures.requireNoUnknownPadding(exchange, view.definition());
         Splits splits;
         try (HeldCondition where = planner().parse(sql, view.definition());

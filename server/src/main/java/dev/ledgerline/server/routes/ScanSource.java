@@ -5,13 +5,13 @@ import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Scan;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.table.Table;
-import dev.ledgerline.server.http.Listing;
+import dev.ledgerline.server.http.ListingSource;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A scan of a table as the source of a reply. */
-public record ScanSource(Table table, HeldCondition where, Scan scan) implements Listing.Source {
+public record ScanSource(Table table, HeldCondition where, Scan scan) implements ListingSource.Source {
     /** Takes {@code where} over, and closes it if the scan cannot start. */
     public static ScanSource open(Table table, HeldCondition where, Function<Condition, Scan> start) {
         try {

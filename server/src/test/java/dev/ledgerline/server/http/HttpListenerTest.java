@@ -278,7 +278,7 @@ class HttpListenerTest {
                 () -> ListingReply.send(exchange, type, reader -> reader.accept(new Failing(pieces))));
     }
 
-    private final class Failing implements Listing.Source {
+    private final class Failing implements ListingSource.Source {
         private long pieces;
 
         Failing(long pieces) {

@@ -2,7 +2,7 @@ package dev.ledgerline.spark.dml;
 
 import dev.ledgerline.api.KeySetInfo;
 import dev.ledgerline.spark.LedgerlineTable;
-import dev.ledgerline.spark.TimeText;
+import dev.ledgerline.spark.TimeLiterals;
 import dev.ledgerline.spark.Trees;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -176,6 +176,7 @@ final class MergeKeys {
         } else if (type instanceof IntegralType || value instanceof byte[]) {
             return value;
         }
-        return (value instanceof Integer days ? TimeText.date(days) : TimeText.timestamp((Long) value)).orElse(null);
+        return (value instanceof Integer days ? TimeLiterals.date(days) : TimeLiterals.timestamp((Long) value))
+                .orElse(null);
     }
 }

@@ -1,6 +1,6 @@
 package dev.ledgerline.spark.scan;
 
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.Schemas;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import org.apache.spark.sql.types.StructType;
  * An aggregation that a summary of the log can answer. Spark finishes it from partial results, which have the groups
  * and then a value for each function.
  */
-record Aggregates(Layout layout, List<Output> outputs) implements Serializable {
+record Aggregates(ColumnLayout layout, List<Output> outputs) implements Serializable {
     enum Kind {
         GROUP,
         COUNT,
@@ -38,7 +38,7 @@ record Aggregates(Layout layout, List<Output> outputs) implements Serializable {
     record Output(Kind kind, String column) implements Serializable {}
 
     /** Counts, groups of partition columns, and minima and maxima: those of other columns only without groups. */
-    static Optional<Aggregates> of(Aggregation aggregation, Layout layout) {
+    static Optional<Aggregates> of(Aggregation aggregation, ColumnLayout layout) {
         List<Output> outputs = new ArrayList<>();
         for (Expression group : aggregation.groupByExpressions()) {
             columnOf(group, layout)
@@ -62,7 +62,7 @@ record Aggregates(Layout layout, List<Output> outputs) implements Serializable {
     }
 
     /** Writers spell the bounds of binary values as they please. */
-    private static Optional<String> columnOf(Expression argument, Layout layout) {
+    private static Optional<String> columnOf(Expression argument, ColumnLayout layout) {
         return argument instanceof NamedReference column
                         && column.fieldNames().length == 1
                         && layout.typeAt(column.fieldNames()) instanceof AtomicType type

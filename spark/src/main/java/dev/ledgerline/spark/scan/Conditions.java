@@ -1,8 +1,8 @@
 package dev.ledgerline.spark.scan;
 
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.FixedSettings;
-import dev.ledgerline.spark.Layout;
-import dev.ledgerline.spark.TimeText;
+import dev.ledgerline.spark.TimeLiterals;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
@@ -46,9 +46,9 @@ public final class Conditions {
     private static final int DEEPEST_NESTING = 40;
     private static final Pattern PLAIN_PREFIX = Pattern.compile("[^%_\\\\]+");
 
-    private final Layout layout;
+    private final ColumnLayout layout;
 
-    public Conditions(Layout layout) {
+    public Conditions(ColumnLayout layout) {
         this.layout = layout;
     }
 
@@ -200,9 +200,9 @@ public final class Conditions {
         } else if (value instanceof byte[] bytes) {
             return Optional.of("X'" + HexFormat.of().formatHex(bytes) + "'");
         } else if (value != null && type instanceof DateType) {
-            return TimeText.date(DateTimeUtils.anyToDays(value)).map(date -> "DATE '" + date + "'");
+            return TimeLiterals.date(DateTimeUtils.anyToDays(value)).map(date -> "DATE '" + date + "'");
         } else if (value != null && (type instanceof TimestampType || type instanceof TimestampNTZType)) {
-            return TimeText.timestamp(DateTimeUtils.anyToMicros(value)).map(time -> "TIMESTAMP '" + time + "'");
+            return TimeLiterals.timestamp(DateTimeUtils.anyToMicros(value)).map(time -> "TIMESTAMP '" + time + "'");
         }
         return Optional.empty();
     }

@@ -1,6 +1,6 @@
 package dev.ledgerline.spark.scan;
 
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import java.io.Serializable;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.catalog.MetadataColumn;
@@ -19,14 +19,14 @@ public record FileColumns(
         String file, String group, @Nullable String position) implements Serializable {
     private record Hidden(String name, DataType dataType, boolean isNullable) implements MetadataColumn {}
 
-    public static FileColumns of(Layout layout) {
+    public static FileColumns of(ColumnLayout layout) {
         return new FileColumns(
                 unused("_file", layout),
                 unused("_file_group", layout),
                 layout.hasVectors() ? unused("_pos", layout) : null);
     }
 
-    private static String unused(String name, Layout layout) {
+    private static String unused(String name, ColumnLayout layout) {
         boolean taken = Stream.of(layout.schema().fieldNames()).anyMatch(name::equalsIgnoreCase);
         return taken ? unused("_" + name, layout) : name;
     }

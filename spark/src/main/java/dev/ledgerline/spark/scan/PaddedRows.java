@@ -1,6 +1,6 @@
 package dev.ledgerline.spark.scan;
 
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.Schemas;
 import dev.ledgerline.spark.Trees;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public record PaddedRows(PartitionReaderFactory stored, ReadColumns columns) imp
 
     @Override
     public PartitionReader<InternalRow> createReader(InputPartition slice) {
-        Layout layout = columns.layout();
+        ColumnLayout layout = columns.layout();
         List<Attribute> input = Stream.of(columns.all().fields())
                 .<Attribute>map(DataTypeUtils::toAttribute)
                 .toList();
@@ -57,7 +57,7 @@ public record PaddedRows(PartitionReaderFactory stored, ReadColumns columns) imp
         return new MappedReader<>(stored.createReader(slice), pad::apply);
     }
 
-    public static Expression padded(Attribute column, Layout layout) {
+    public static Expression padded(Attribute column, ColumnLayout layout) {
         return layout.isPadded(column.name())
                 ? CharVarcharUtils.addPaddingForScan(
                         column.withMetadata(layout.schema().apply(column.name()).metadata()))
@@ -65,7 +65,7 @@ public record PaddedRows(PartitionReaderFactory stored, ReadColumns columns) imp
     }
 
     /** The table's columns as they are stored. A partition's value cannot be empty, so one of only spaces stays. */
-    public static List<Expression> unpadded(Layout layout) {
+    public static List<Expression> unpadded(ColumnLayout layout) {
         List<Expression> values = new ArrayList<>();
         for (StructField column : layout.schema().fields()) {
             Expression value = new BoundReference(values.size(), column.dataType(), true);

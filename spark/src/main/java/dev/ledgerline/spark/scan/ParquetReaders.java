@@ -1,7 +1,7 @@
 package dev.ledgerline.spark.scan;
 
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.FixedSettings;
-import dev.ledgerline.spark.Layout;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -66,7 +66,7 @@ final class ParquetReaders extends FilePartitionReaderFactory {
     }
 
     /** Hadoop's settings for reading these columns. */
-    static Broadcast<SerializableConfiguration> settings(SparkSession spark, StructType stored, Layout layout) {
+    static Broadcast<SerializableConfiguration> settings(SparkSession spark, StructType stored, ColumnLayout layout) {
         Configuration hadoop = FixedSettings.hadoop(spark);
         hadoop.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
         hadoop.set(
@@ -79,7 +79,7 @@ final class ParquetReaders extends FilePartitionReaderFactory {
      * All is nullable, so that {@link RequiredValues} sees each null. Spark fills a column of exactly one name with the
      * rows' positions, so that name is asked for in another letter case.
      */
-    private static StructType requested(StructType stored, Layout layout) {
+    private static StructType requested(StructType stored, ColumnLayout layout) {
         String reserved = ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME();
         StructType own = new StructType(Stream.of(stored.asNullable().fields())
                 .map(column -> column.name().equals(reserved)

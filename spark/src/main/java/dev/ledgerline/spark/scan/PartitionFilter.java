@@ -1,7 +1,7 @@
 package dev.ledgerline.spark.scan;
 
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.PartitionText;
 import dev.ledgerline.spark.Schemas;
 import dev.ledgerline.spark.Trees;
@@ -36,7 +36,7 @@ public record PartitionFilter(Expression condition, StructType columns) implemen
     public static final PartitionFilter ALL = new PartitionFilter(Literal.TrueLiteral(), new StructType());
 
     /** For predicates that compare partition columns with values */
-    public static PartitionFilter of(Predicate[] predicates, Layout layout) {
+    public static PartitionFilter of(Predicate[] predicates, ColumnLayout layout) {
         StructType columns = Schemas.select(
                 layout.schema(),
                 Stream.of(predicates)
@@ -52,7 +52,7 @@ public record PartitionFilter(Expression condition, StructType columns) implemen
     }
 
     /** For tests that refer to partition columns alone, none of them a CHAR */
-    public static PartitionFilter of(List<Expression> tests, Layout layout) {
+    public static PartitionFilter of(List<Expression> tests, ColumnLayout layout) {
         Expression all = tests.stream().reduce(Literal.TrueLiteral(), And::new);
         StructType columns = Schemas.select(
                 layout.schema(),

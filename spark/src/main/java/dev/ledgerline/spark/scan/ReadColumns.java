@@ -1,6 +1,6 @@
 package dev.ledgerline.spark.scan;
 
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.Schemas;
 import java.io.Serializable;
 import java.util.List;
@@ -9,7 +9,7 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /** The columns that a scan returns: first those in the files, then any position, then those that are constant for each file. */
-public record ReadColumns(Layout layout, StructType required) implements Serializable {
+public record ReadColumns(ColumnLayout layout, StructType required) implements Serializable {
 
     StructType stored() {
         List<String> data = List.of(layout.dataSchema().fieldNames());

@@ -4,7 +4,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.parquet.ChangedColumns;
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.PartitionText;
 import dev.ledgerline.spark.Schemas;
 import dev.ledgerline.spark.io.FooterCheck;
@@ -57,7 +57,7 @@ public record SliceReaders(
     public static SliceReaders of(ReadColumns columns, Pushed pushed, boolean forRewrite) {
         Filter[] rowGroupFilters = pushed.rowGroupFilters().toArray(Filter[]::new);
         SparkSession spark = SparkSession.active();
-        Layout layout = columns.layout();
+        ColumnLayout layout = columns.layout();
         StructType stored = Schemas.physical(columns.stored(), layout.schema());
         Broadcast<SerializableConfiguration> hadoop = ParquetReaders.settings(spark, stored, layout);
         PartitionReaderFactory filtered = new ParquetReaders(hadoop, columns, stored, rowGroupFilters);

@@ -1,12 +1,12 @@
 package dev.ledgerline.spark.stream;
 
 import dev.ledgerline.client.FileChange;
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.scan.ChainedReader;
 import dev.ledgerline.spark.scan.FilePart;
 import dev.ledgerline.spark.scan.ListedFiles;
 import dev.ledgerline.spark.scan.MappedReader;
-import dev.ledgerline.spark.scan.WholeRows;
+import dev.ledgerline.spark.scan.WholeRowReaders;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -22,8 +22,8 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** On an executor, reads the changed rows of a {@link ChangeTask}, and labels them. */
 record ChangeReaders(PartitionReaderFactory files, StructType columns) implements PartitionReaderFactory {
-    static ChangeReaders of(Layout layout) {
-        return new ChangeReaders(WholeRows.of(layout, false), layout.schema());
+    static ChangeReaders of(ColumnLayout layout) {
+        return new ChangeReaders(WholeRowReaders.of(layout, false), layout.schema());
     }
 
     @Override

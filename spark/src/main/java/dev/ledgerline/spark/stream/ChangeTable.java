@@ -8,7 +8,7 @@ import dev.ledgerline.client.FileChanges;
 import dev.ledgerline.client.FileChanges.Place;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.run.DeletedRows;
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Options;
 import dev.ledgerline.spark.TableRef;
@@ -38,7 +38,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  * @param after the version after which a batch begins
  * @param known the newest version when it was loaded. It counts as a read of that, or as time travel if it names its end
  */
-public record ChangeTable(TableRef table, List<Field> fields, Layout layout, long after, TableRef known)
+public record ChangeTable(TableRef table, List<Field> fields, ColumnLayout layout, long after, TableRef known)
         implements SupportsRead {
     public ChangeTable {
         FileChanges.requireFreeNames(fields);
@@ -70,7 +70,7 @@ public record ChangeTable(TableRef table, List<Field> fields, Layout layout, lon
         return new ChangeTable(
                 table.ref().at(end.version()).asTimeTravel(),
                 end.schema(),
-                Layout.of(end),
+                ColumnLayout.of(end),
                 origin.version(),
                 namesItsEnd ? known.asTimeTravel() : known);
     }

@@ -6,11 +6,11 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.FileChanges;
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.Schemas;
 import dev.ledgerline.spark.TableRef;
 import dev.ledgerline.spark.scan.ListedFiles;
-import dev.ledgerline.spark.scan.WholeRows;
+import dev.ledgerline.spark.scan.WholeRowReaders;
 import dev.ledgerline.spark.stream.StreamOffset.Progress;
 import dev.ledgerline.spark.transaction.provenance.Provenance;
 import java.util.Optional;
@@ -35,7 +35,7 @@ public final class TableStream implements MicroBatchStream, SupportsTriggerAvail
             " To read the table as it is now, start the stream with a new checkpointLocation and no starting version.";
 
     private final TableRef table;
-    private final Layout layout;
+    private final ColumnLayout layout;
     private final StreamOptions options;
     private final @Nullable ChangeTable feed;
     private @Nullable TableInfo availableNow;
@@ -44,7 +44,7 @@ public final class TableStream implements MicroBatchStream, SupportsTriggerAvail
     private @Nullable PartitionReaderFactory readers;
 
     /** @param feed if not null, the stream gives all changed rows */
-    public TableStream(TableRef table, Layout layout, StreamOptions options, @Nullable ChangeTable feed) {
+    public TableStream(TableRef table, ColumnLayout layout, StreamOptions options, @Nullable ChangeTable feed) {
         this.feed = feed;
         this.table = table.asTimeTravel();
         this.layout = layout;
@@ -206,7 +206,7 @@ public final class TableStream implements MicroBatchStream, SupportsTriggerAvail
     @Override
     public PartitionReaderFactory createReaderFactory() {
         if (readers == null) {
-            readers = feed == null ? WholeRows.of(layout, false) : ChangeReaders.of(layout);
+            readers = feed == null ? WholeRowReaders.of(layout, false) : ChangeReaders.of(layout);
         }
         return readers;
     }

@@ -79,7 +79,7 @@ public record Changes(TableRef table, List<Stretch> stretches, boolean isKnown) 
     }
 
     static boolean isInsertAfterReading(CommitInfo commit, TableRef table) {
-        return commit.added() > 0 && !isAppend(commit) && !Deletions.onlyDeletes(commit, table);
+        return commit.added() > 0 && !isAppend(commit) && !DeleteEvidence.onlyDeletes(commit, table);
     }
 
     boolean isEmpty() {

@@ -1,6 +1,6 @@
 package dev.ledgerline.spark.write;
 
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.PartitionText;
 import dev.ledgerline.spark.Schemas;
 import dev.ledgerline.spark.Trees;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Replaces the partitions that get new rows. The driver holds their values, and executors find their files. Values are
  * compared, since writers spell one in several ways.
  */
-record DynamicOverwrite(Layout layout) implements Overwrite {
+record DynamicOverwrite(ColumnLayout layout) implements Overwrite {
     /** More would not fit in a commit's condition. */
     private static final int MOST_VALUES_TO_NAME = 400;
 

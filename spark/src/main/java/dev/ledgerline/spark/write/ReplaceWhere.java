@@ -1,7 +1,7 @@
 package dev.ledgerline.spark.write;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.PartitionText;
 import dev.ledgerline.spark.Schemas;
 import dev.ledgerline.spark.Trees;
@@ -33,7 +33,7 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param condition over the table's columns, by their own names
  */
-record ReplaceWhere(Expression condition, Layout layout) implements Overwrite {
+record ReplaceWhere(Expression condition, ColumnLayout layout) implements Overwrite {
     private static final int LONGEST_SHOWN_VALUE = 100;
 
     @Override

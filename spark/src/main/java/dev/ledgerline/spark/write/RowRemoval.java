@@ -1,7 +1,7 @@
 package dev.ledgerline.spark.write;
 
 import dev.ledgerline.client.DataFile;
-import dev.ledgerline.spark.Layout;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.Schemas;
 import dev.ledgerline.spark.TableRef;
 import dev.ledgerline.spark.Trees;
@@ -40,7 +40,7 @@ record RowRemoval(ReplaceWhere replaced, PartitionFilter partitions, Reader test
     }
 
     private record Reader(PartitionReaderFactory factory, StructType columns) implements Serializable {
-        static Reader of(Layout layout, StructType required, boolean forRewrite) {
+        static Reader of(ColumnLayout layout, StructType required, boolean forRewrite) {
             ReadColumns columns = new ReadColumns(layout, required);
             return new Reader(SliceReaders.of(columns, Pushed.NOTHING, forRewrite), columns.all());
         }
@@ -52,7 +52,7 @@ record RowRemoval(ReplaceWhere replaced, PartitionFilter partitions, Reader test
 
     /** On the driver. */
     static RowRemoval of(ReplaceWhere replaced, PartitionFilter partitions, TaskWriters writers) {
-        Layout layout = replaced.layout();
+        ColumnLayout layout = replaced.layout();
         return new RowRemoval(
                 replaced,
                 partitions,

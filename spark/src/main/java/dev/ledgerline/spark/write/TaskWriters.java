@@ -6,8 +6,8 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.KeyHash;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.spark.ColumnLayout;
 import dev.ledgerline.spark.FixedSettings;
-import dev.ledgerline.spark.Layout;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.TableRef;
 import dev.ledgerline.spark.io.StoreFileSystem;
@@ -39,14 +39,14 @@ import scala.jdk.javaapi.CollectionConverters;
 public record TaskWriters(
         TableRef table,
         String definition,
-        Layout layout,
+        ColumnLayout layout,
         OutputWriterFactory parquet,
         SerializableConfiguration hadoop,
         long rowsPerFile)
         implements DataWriterFactory {
 
     public static TaskWriters of(LedgerlineTable table, CaseInsensitiveStringMap options) {
-        Layout layout = table.layout();
+        ColumnLayout layout = table.layout();
         if (layout.dataSchema().isEmpty()) {
             throw LedgerlineException.badRequest("Rows cannot be written to a table that has only partition columns.");
         }

@@ -11,7 +11,7 @@ import dev.ledgerline.parquet.FileStatistics;
 import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.spark.scan.FilePart;
 import dev.ledgerline.spark.scan.ListedFiles;
-import dev.ledgerline.spark.scan.WholeRows;
+import dev.ledgerline.spark.scan.WholeRowReaders;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
 import scala.Tuple2;
 
 /** On an executor, takes rows out of files: by longer deletion vectors or, where those are not worthwhile, by writing the rest anew. */
-public record VectorWriter(TaskWriters writers, WholeRows readers) implements Serializable {
+public record VectorWriter(TaskWriters writers, WholeRowReaders readers) implements Serializable {
     private static final int MOST_FILES_PER_TASK = 100;
 
     /** Returns a {@link Handle#toMessage message} for each part of the work. */
@@ -43,7 +43,7 @@ public record VectorWriter(TaskWriters writers, WholeRows readers) implements Se
                 .toList();
         int tasks = Math.max(Math.min(files.size(), spark.defaultParallelism()), files.size() / MOST_FILES_PER_TASK);
         return spark.parallelize(files, tasks)
-                .mapPartitions(new VectorWriter(writers, WholeRows.of(writers.layout(), true))::write)
+                .mapPartitions(new VectorWriter(writers, WholeRowReaders.of(writers.layout(), true))::write)
                 .collect();
     }
 

@@ -96,7 +96,8 @@ public final class Cleaner {
         Cleanup before = state.upkeep().cleanup();
         FloorCheck check = new FloorCheck(table, state);
         Optional<RootName> floor = expiredRoots(state)
-                .takeWhile(root -> root.slot() > before.floorSlot() && root.slot() <= Holds.highestFloor(table, state))
+                .takeWhile(root ->
+                        root.slot() > before.floorSlot() && root.slot() <= Format2Holds.highestFloor(table, state))
                 .filter(check::isSound)
                 .findFirst();
         Cleanup wanted = new Cleanup(

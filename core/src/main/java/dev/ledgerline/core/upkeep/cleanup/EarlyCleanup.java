@@ -25,7 +25,7 @@ public record EarlyCleanup(TableLog table) {
     /** Reads back all that a root needs, since nothing can be rebuilt from below it once it is the floor. */
     public void requireFitFloor(RootName root) {
         TableState state = table.current();
-        if (root.slot() > Holds.highestFloor(table, state)) {
+        if (root.slot() > Format2Holds.highestFloor(table, state)) {
             throw LedgerlineException.conflict(
                     "The log is kept for a table of this name that release 0.2 dropped. Erase again after that table's retention.",
                     state.version());

@@ -170,7 +170,7 @@ public final class Compactor {
         }
         try {
             if (lane == Size.SMALL && hasRoomForSeveral()) {
-                return SideBySide.run(storage, this::nextSmallJob);
+                return JobsByKind.run(storage, this::nextSmallJob);
             }
             List<Job> jobs = dueJobs(lane).toList();
             List<Job> offered = jobs.stream()

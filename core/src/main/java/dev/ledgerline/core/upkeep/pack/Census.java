@@ -51,7 +51,11 @@ public final class Census {
      * @param due the partitions that are worth packing
      */
     record Count(
-            TableState state, PackingPolicy policy, Map<RunId, Tally> tallies, Map<String, Tiers> due, Totals totals) {}
+            TableState state,
+            PackingPolicy policy,
+            Map<RunId, SizeTally> tallies,
+            Map<String, Tiers> due,
+            Totals totals) {}
 
     public Census(TableLog table) {
         this.table = table;
@@ -113,16 +117,16 @@ public final class Census {
         }
     }
 
-    private Map<RunId, Tally> advance(Snapshot files, PackingPolicy policy) {
+    private Map<RunId, SizeTally> advance(Snapshot files, PackingPolicy policy) {
         runs.keySet().retainAll(files.runs().stream().map(LiveRun::id).collect(Collectors.toSet()));
-        Map<RunId, Tally> tallies = new HashMap<>();
+        Map<RunId, SizeTally> tallies = new HashMap<>();
         int places = placesPerRun(files);
         runs.values().forEach(run -> run.shrinkTo(places));
         int rowsLeft = ROWS_PER_STEP;
         for (LiveRun live : files.runs()) {
             RunCensus run = runs.computeIfAbsent(live.id(), id -> new RunCensus(table.storage(), policy));
             rowsLeft -= run.advance(live, rowsLeft, places);
-            Tally tally = run.tallyOf(live);
+            SizeTally tally = run.tallyOf(live);
             if (tally == null) {
                 break;
             }
@@ -137,8 +141,8 @@ public final class Census {
     private int placesPerRun(Snapshot files) {
         long bytes = table.storage().resources().cache().capacityBytes() / PART_OF_CACHE;
         // A run has two tallies.
-        long affordable = bytes / (2 * Tally.PARTITION_BYTES);
-        int places = Tally.MOST_PARTITIONS;
+        long affordable = bytes / (2 * SizeTally.PARTITION_BYTES);
+        int places = SizeTally.MOST_PARTITIONS;
         while (places > 1 && placesTaken(files, places) > affordable) {
             places /= 2;
         }
@@ -151,9 +155,9 @@ public final class Census {
                 .sum();
     }
 
-    private static Count sum(TableState state, PackingPolicy policy, Map<RunId, Tally> tallies) {
+    private static Count sum(TableState state, PackingPolicy policy, Map<RunId, SizeTally> tallies) {
         Map<String, Tiers.Sum> partitions = new HashMap<>();
-        for (Tally tally : tallies.values()) {
+        for (SizeTally tally : tallies.values()) {
             tally.partitions().forEach((values, tiers) -> partitions
                     .computeIfAbsent(values, unseen -> new Tiers.Sum())
                     .add(tiers));
@@ -167,8 +171,8 @@ public final class Census {
                         .filter(run -> !tallies.containsKey(run.id()))
                         .mapToLong(LiveRun::liveRows)
                         .sum(),
-                tallies.values().stream().mapToLong(Tally::bytes).sum(),
-                tallies.values().stream().mapToLong(Tally::smallFiles).sum(),
+                tallies.values().stream().mapToLong(SizeTally::bytes).sum(),
+                tallies.values().stream().mapToLong(SizeTally::smallFiles).sum(),
                 due.values().stream().mapToLong(policy::dueFiles).sum());
         return new Count(state, policy, tallies, due, totals);
     }

@@ -120,7 +120,7 @@ final class Picker {
         long characters = 0;
         for (LiveRun run : count.state().files().runs()) {
             Tiers here = count.tallies()
-                    .getOrDefault(run.id(), Tally.NONE)
+                    .getOrDefault(run.id(), SizeTally.NONE)
                     .partitions()
                     .get(partition);
             if (here == null || here.filesFrom(firstTier) == 0) {

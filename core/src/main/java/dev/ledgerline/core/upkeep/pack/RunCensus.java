@@ -31,12 +31,12 @@ final class RunCensus {
     private final PackingPolicy policy;
 
     // The base is the tally of the rows that are not in the stored bitmap. It has reached countedRows.
-    private Tally base = Tally.NONE;
+    private SizeTally base = SizeTally.NONE;
     private DeadRows.@Nullable Saved saved;
     private int countedRows;
 
     // The tally is the base without the recent rows.
-    private Tally tally = Tally.NONE;
+    private SizeTally tally = SizeTally.NONE;
     private RoaringBitmap recent = new RoaringBitmap();
 
     RunCensus(Storage storage, PackingPolicy policy) {
@@ -46,7 +46,7 @@ final class RunCensus {
 
     /** Null until {@link #advance} has reached the run's end. */
     @Nullable
-    Tally tallyOf(LiveRun live) {
+    SizeTally tallyOf(LiveRun live) {
         return countedRows == live.ref().rows() ? tally : null;
     }
 
@@ -69,7 +69,7 @@ final class RunCensus {
     int advance(LiveRun live, int mostRows, int places) {
         int rows = live.ref().rows();
         if (live.liveRows() == 0) {
-            rebase(Tally.NONE, rows);
+            rebase(SizeTally.NONE, rows);
             return 0;
         }
         if (countedRows == 0 || !Objects.equals(saved, live.dead().saved())) {
@@ -90,14 +90,14 @@ final class RunCensus {
         if (countedRows == rows && tally.isUsedUp(places)) {
             RoaringBitmap left = RoaringBitmap.bitmapOfRange(0, rows);
             live.dead().mask(storage).removeFrom(left);
-            tally = changed(Tally.NONE, live, left, 1);
+            tally = changed(SizeTally.NONE, live, left, 1);
         }
         shrinkTo(places);
         return fresh;
     }
 
     private void takeUpBitmap(LiveRun live) {
-        Tally stored = load(live);
+        SizeTally stored = load(live);
         if (stored != null) {
             rebase(stored, live.ref().rows());
         } else if (countedRows > 0) {
@@ -109,21 +109,21 @@ final class RunCensus {
                 store(live);
             } catch (CorruptException cleanedUp) {
                 // The earlier bitmap may be long gone. If the run itself is damaged, counting it anew says so.
-                rebase(Tally.NONE, 0);
+                rebase(SizeTally.NONE, 0);
             }
         }
         saved = live.dead().saved();
     }
 
-    private void rebase(Tally next, int rows) {
+    private void rebase(SizeTally next, int rows) {
         base = next;
         countedRows = rows;
         tally = next;
         recent = new RoaringBitmap();
     }
 
-    private Tally changed(Tally start, LiveRun live, RoaringBitmap rows, int sign) {
-        return new Tally.Counter(policy, start)
+    private SizeTally changed(SizeTally start, LiveRun live, RoaringBitmap rows, int sign) {
+        return new SizeTally.Counter(policy, start)
                 .count(storage.runs().open(live.ref()), rows, sign)
                 .total();
     }
@@ -132,11 +132,11 @@ final class RunCensus {
         return new DeadRows(bitmap, new RoaringBitmap()).mask(storage);
     }
 
-    private @Nullable Tally load(LiveRun live) {
+    private @Nullable SizeTally load(LiveRun live) {
         try {
             return live.ref().rows() < STORED_ROWS
                     ? null
-                    : Envelope.JOB.read(storage.store(), nameOf(live), Tally.class);
+                    : Envelope.JOB.read(storage.store(), nameOf(live), SizeTally.class);
         } catch (CorruptException damaged) {
             return null;
         }

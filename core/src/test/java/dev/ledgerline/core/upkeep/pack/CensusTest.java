@@ -58,7 +58,7 @@ class CensusTest {
                 .findAny()
                 .orElseThrow();
 
-        table.store.damage(stored, sound -> Envelope.JOB.seal(new Tally(42, 0, Map.of(), false)));
+        table.store.damage(stored, sound -> Envelope.JOB.seal(new SizeTally(42, 0, Map.of(), false)));
         table.restart();
         assertThat(table.table().upkeep().bytes()).isEqualTo(42);
 

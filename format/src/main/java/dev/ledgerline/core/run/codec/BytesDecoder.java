@@ -85,7 +85,7 @@ final class BytesDecoder {
 
     /** Passes a list, whose values {@code [from, to)} can then be copied. */
     private void openList(ByteSource in, int count, int from, int to) {
-        shared = in.readCount(Layout.MAX_PARTITION_TEXT_BYTES);
+        shared = in.readCount(RunFormat.MAX_PARTITION_TEXT_BYTES);
         prefix = in.skip(shared);
         PackedNumbers rests = PackedNumbers.readFrom(in, count);
         long usedBits = rests.base();
@@ -102,7 +102,7 @@ final class BytesDecoder {
             }
         }
         check(usedBits >= 0 && usedBits <= Integer.MAX_VALUE, "a value has an impossible length");
-        check(textBytes + (long) shared * count <= Layout.MAX_SECTION_BYTES, "values are too long");
+        check(textBytes + (long) shared * count <= RunFormat.MAX_SECTION_BYTES, "values are too long");
         text.reserve((int) textBytes + Long.BYTES);
         Compression.read(in, (int) textBytes, startOf(from), startOf(to), text.bytes);
     }

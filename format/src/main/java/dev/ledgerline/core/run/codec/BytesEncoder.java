@@ -69,7 +69,7 @@ final class BytesEncoder {
             int slot = slotOf(values, rows[i], slotCount - 1);
             if (slots[slot] == 0) {
                 if (distinct == count / 2
-                        || (distinct == TILE_SAMPLE_VALUES && i == distinct && count <= Layout.TILE_ROWS)
+                        || (distinct == TILE_SAMPLE_VALUES && i == distinct && count <= RunFormat.TILE_ROWS)
                         || (distinct == SAMPLE_VALUES && i < SAMPLE_VALUES + SAMPLE_REPEATS)) {
                     return NO_DICTIONARY;
                 }

@@ -75,7 +75,7 @@ final class DoubleCodec {
 
     private static int sampleDigits(double[] values, int[] rows, int count) {
         int most = 0;
-        for (int i = 0; i < count; i += 1 + count / (count <= Layout.TILE_ROWS ? TILE_SAMPLES : SAMPLES)) {
+        for (int i = 0; i < count; i += 1 + count / (count <= RunFormat.TILE_ROWS ? TILE_SAMPLES : SAMPLES)) {
             int digits = most;
             while (digits < POWERS.length && !survives(values[rows[i]], POWERS[digits])) {
                 digits++;

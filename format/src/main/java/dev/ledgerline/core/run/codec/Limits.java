@@ -7,22 +7,22 @@ public final class Limits {
     private Limits() {}
 
     public static void checkEntry(int pathBytes, int partitionTextBytes) {
-        check("A path", pathBytes, Layout.MAX_PATH_BYTES);
-        check("A file's partition values", partitionTextBytes, Layout.MAX_PARTITION_TEXT_BYTES);
+        check("A path", pathBytes, RunFormat.MAX_PATH_BYTES);
+        check("A file's partition values", partitionTextBytes, RunFormat.MAX_PARTITION_TEXT_BYTES);
     }
 
     public static void checkValues(BytesVector values, int[] rows, int count) {
         for (int i = 0; i < count; i++) {
-            check("A bound or partition value", values.lengths[rows[i]], Layout.MAX_VALUE_BYTES);
+            check("A bound or partition value", values.lengths[rows[i]], RunFormat.MAX_VALUE_BYTES);
         }
     }
 
     public static void checkSection(long bytes) {
-        check("A section of a run", bytes, Layout.MAX_SECTION_BYTES);
+        check("A section of a run", bytes, RunFormat.MAX_SECTION_BYTES);
     }
 
     public static void checkRun(long rows, int parts) {
-        if (rows >= Integer.MAX_VALUE || parts > Layout.MAX_PARTS) {
+        if (rows >= Integer.MAX_VALUE || parts > RunFormat.MAX_PARTS) {
             throw LedgerlineException.tooLarge("One run cannot hold " + rows + " files. Split the work.");
         }
     }

@@ -36,7 +36,7 @@ final class PackedLetters {
         }
         return letters > MOST_LETTERS
                 ? Integer.MAX_VALUE
-                : 1 + letters + Layout.groups(length, GROUP) * bitsFor(letters);
+                : 1 + letters + RunFormat.groups(length, GROUP) * bitsFor(letters);
     }
 
     /** For a text of eight bytes or more. */
@@ -73,7 +73,7 @@ final class PackedLetters {
         int bits = bitsFor(letters);
         out.writeVarint(letters);
         out.write(alphabet, 0, letters);
-        out.reserve(Layout.groups(length, GROUP) * bits + Long.BYTES);
+        out.reserve(RunFormat.groups(length, GROUP) * bits + Long.BYTES);
         for (int at = 0; at < length; at += GROUP) {
             long word = ShortBytes.firstWord(text, offset + at, length - at);
             LittleEndian.putLong(
@@ -98,7 +98,7 @@ final class PackedLetters {
         check(letters > 0, "text has no alphabet");
         int bits = bitsFor(letters);
         int alphabet = in.skip(letters);
-        int start = in.skip((long) Layout.groups(length, GROUP) * bits);
+        int start = in.skip((long) RunFormat.groups(length, GROUP) * bits);
         int mask = (1 << bits) - 1;
         check(alphabet + mask < in.limit, "text is shorter than its alphabet");
         byte[] bytes = in.bytes;
@@ -106,7 +106,7 @@ final class PackedLetters {
         if (letters == 16
                 && LittleEndian.getLong(bytes, alphabet) == Hexadecimal.spell(LOW_DIGITS, letterCase)
                 && LittleEndian.getLong(bytes, alphabet + GROUP) == Hexadecimal.spell(HIGH_DIGITS, letterCase)) {
-            for (int group = from / GROUP, end = Layout.groups(to, GROUP); group < end; group++) {
+            for (int group = from / GROUP, end = RunFormat.groups(to, GROUP); group < end; group++) {
                 long values = Hexadecimal.unpack(LittleEndian.getInt(bytes, start + group * Integer.BYTES));
                 LittleEndian.putLong(into, offset + group * GROUP, Hexadecimal.spell(values, letterCase));
             }

@@ -50,7 +50,7 @@ public record PackedNumbers(byte[] bytes, int start, int width, long base, long 
         long most = lows.greatestUpTo(ceiling);
         long least = floor == Long.MIN_VALUE ? 0 : highs.greatestUpTo(floor - 1) + 1;
         for (int first = 0; first < Math.min(count, Byte.SIZE); first++) {
-            if (anyEighthOverlaps(lows, highs, first, Layout.groups(count - first, Byte.SIZE), least, most)) {
+            if (anyEighthOverlaps(lows, highs, first, RunFormat.groups(count - first, Byte.SIZE), least, most)) {
                 return true;
             }
         }

@@ -7,11 +7,11 @@ import java.util.Arrays;
 /** Decodes chosen rows of a tile's vectors straight into their places, and no others. Reusable, not thread-safe. */
 public final class TileDecoder {
     private final BytesDecoder strings = new BytesDecoder();
-    private final long[] numbers = new long[Layout.TILE_ROWS];
+    private final long[] numbers = new long[RunFormat.TILE_ROWS];
 
     // The chosen rows of the tile, ascending, and where each goes.
-    private final int[] rows = new int[Layout.TILE_ROWS];
-    private final int[] targets = new int[Layout.TILE_ROWS];
+    private final int[] rows = new int[RunFormat.TILE_ROWS];
+    private final int[] targets = new int[RunFormat.TILE_ROWS];
     private int count;
     private int tileRows;
 
@@ -19,8 +19,8 @@ public final class TileDecoder {
     private boolean isStretch;
 
     // The same for those that have a value, counted among the stored values.
-    private final int[] storedPositions = new int[Layout.TILE_ROWS];
-    private final int[] storedTargets = new int[Layout.TILE_ROWS];
+    private final int[] storedPositions = new int[RunFormat.TILE_ROWS];
+    private final int[] storedTargets = new int[RunFormat.TILE_ROWS];
 
     public void startTile(int itsRows) {
         tileRows = itsRows;
@@ -46,7 +46,8 @@ public final class TileDecoder {
             return;
         }
         check(presence == VectorEncoder.SOME_PRESENT, "a vector starts with an unknown tag");
-        long bitmap = LittleEndian.getLong(in.bytes, in.skip(Layout.groups(tileRows, Byte.SIZE))) & -1L >>> -tileRows;
+        long bitmap =
+                LittleEndian.getLong(in.bytes, in.skip(RunFormat.groups(tileRows, Byte.SIZE))) & -1L >>> -tileRows;
         int present = 0;
         for (int i = 0; i < count; i++) {
             storedPositions[present] = Long.bitCount(bitmap & (1L << rows[i]) - 1);

@@ -52,7 +52,7 @@ public final class VectorDecoder {
             storedFrom = from;
             storedTo = to;
         } else if (presence == VectorEncoder.SOME_PRESENT) {
-            int bitmap = in.skip(Layout.groups(rows, Byte.SIZE));
+            int bitmap = in.skip(RunFormat.groups(rows, Byte.SIZE));
             stored = presentBefore(rows, in.bytes, bitmap);
             storedFrom = presentBefore(from, in.bytes, bitmap);
             storedTo = presentBefore(to, in.bytes, bitmap);

@@ -9,7 +9,7 @@ public final class VectorEncoder {
     static final int SOME_PRESENT = 1;
     static final int NONE_PRESENT = 2;
 
-    private static final boolean[] FULL_TILE = new boolean[Layout.TILE_ROWS];
+    private static final boolean[] FULL_TILE = new boolean[RunFormat.TILE_ROWS];
 
     static {
         Arrays.fill(FULL_TILE, true);
@@ -42,9 +42,9 @@ public final class VectorEncoder {
         rowCount = to - from;
         if (presentRows.length < rowCount) {
             presentRows = new int[Math.max(rowCount, presentRows.length * 2)];
-            bitmap = new byte[Layout.groups(presentRows.length, Byte.SIZE)];
+            bitmap = new byte[RunFormat.groups(presentRows.length, Byte.SIZE)];
         }
-        Arrays.fill(bitmap, 0, Layout.groups(rowCount, Byte.SIZE), (byte) -1);
+        Arrays.fill(bitmap, 0, RunFormat.groups(rowCount, Byte.SIZE), (byte) -1);
         if (rowCount % Byte.SIZE != 0) {
             bitmap[rowCount / Byte.SIZE] = (byte) ((1 << rowCount % Byte.SIZE) - 1);
         }
@@ -107,7 +107,7 @@ public final class VectorEncoder {
         }
         out.writeByte(presentCount == rowCount ? ALL_PRESENT : SOME_PRESENT);
         if (presentCount < rowCount) {
-            out.write(bitmap, 0, Layout.groups(rowCount, Byte.SIZE));
+            out.write(bitmap, 0, RunFormat.groups(rowCount, Byte.SIZE));
         }
         packedExtremes = switch (vector.kind()) {
             case LONG -> writeLongs(((LongVector) vector).values, out);

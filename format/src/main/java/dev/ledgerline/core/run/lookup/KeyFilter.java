@@ -4,9 +4,9 @@ import static dev.ledgerline.core.run.codec.Checks.check;
 
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.Arrays;
 
 /**
@@ -21,7 +21,7 @@ public final class KeyFilter implements Retained {
     public static final int BUCKET_BYTES = BUCKET_WORDS * Long.BYTES;
 
     /** In the filter of a full segment. */
-    public static final int FULL_BUCKETS = bytesFor(Layout.SEGMENT_ROWS) / BUCKET_BYTES;
+    public static final int FULL_BUCKETS = bytesFor(RunFormat.SEGMENT_ROWS) / BUCKET_BYTES;
 
     private static final int BUCKET_CHOICES = 1 << 16;
 
@@ -58,7 +58,7 @@ public final class KeyFilter implements Retained {
 
     /** The size of a filter over so many paths of one segment. */
     public static int bytesFor(int keys) {
-        return Layout.groups(keys * BITS_PER_KEY, BUCKET_BYTES * Byte.SIZE) * BUCKET_BYTES;
+        return RunFormat.groups(keys * BITS_PER_KEY, BUCKET_BYTES * Byte.SIZE) * BUCKET_BYTES;
     }
 
     public boolean mayContain(long hash) {
@@ -90,7 +90,7 @@ public final class KeyFilter implements Retained {
 
     /** Over how many buckets at most this spreads the hashes that share one in a full segment's filter. */
     public int bucketsPerFullBucket() {
-        return buckets == FULL_BUCKETS ? 1 : Layout.groups(buckets, FULL_BUCKETS) + 1;
+        return buckets == FULL_BUCKETS ? 1 : RunFormat.groups(buckets, FULL_BUCKETS) + 1;
     }
 
     /**
@@ -107,7 +107,7 @@ public final class KeyFilter implements Retained {
 
     /** Unsigned, and so 0 again behind the last bucket. */
     private static long lowestHashIn(int fullBucket) {
-        return (long) Layout.groups(fullBucket * BUCKET_CHOICES, FULL_BUCKETS) << 48;
+        return (long) RunFormat.groups(fullBucket * BUCKET_CHOICES, FULL_BUCKETS) << 48;
     }
 
     private int bucket(long hash) {

@@ -3,8 +3,8 @@ package dev.ledgerline.core.run.lookup;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
 import dev.ledgerline.core.run.codec.Retained;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.ShortBytes;
 import java.util.Arrays;
 
@@ -78,7 +78,7 @@ public final class PageKeys implements Retained {
         int[] ends = new int[pages];
         int end = 0;
         for (int i = 0; i < pages; i++) {
-            end += in.readCount(Layout.MAX_PATH_BYTES);
+            end += in.readCount(RunFormat.MAX_PATH_BYTES);
             ends[i] = end;
         }
         int start = in.skip(end);

@@ -9,7 +9,7 @@ import dev.ledgerline.core.run.RemovalDate;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunOutput;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
 import dev.ledgerline.core.runtime.Turns;
 import java.util.List;
@@ -111,7 +111,7 @@ final class MergePass {
             plan.add(keys.source(), entry.row());
             entries.beginRow(entry.pathBytes(), 0, entry.pathLength());
             hasMore = removalDates.isEmpty() ? endEntry(entries, entry) : endRemoval(entries, entry);
-            if (entries.rows() % Layout.SEGMENT_ROWS == 0) {
+            if (entries.rows() % RunFormat.SEGMENT_ROWS == 0) {
                 pause.run();
             }
         }

@@ -2,7 +2,7 @@ package dev.ledgerline.core.run.merge;
 
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.List;
 
 /**
@@ -46,10 +46,11 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
         long wantedBytes = inputs.stream().mapToLong(MergeSizing::roomyBytes).sum();
         long inputBytes = Math.min(wantedBytes, inputAllowance(shareBytes));
         long workBytes = allowance(shareBytes) - inputBytes;
-        long affordableBlocks = Math.max(1, (workBytes - WORKER_BUFFER_BYTES) / rowBytes / Layout.BLOCK_ROWS);
+        long affordableBlocks = Math.max(1, (workBytes - WORKER_BUFFER_BYTES) / rowBytes / RunFormat.BLOCK_ROWS);
         long rows = Math.max(1, inputs.stream().mapToLong(MaskedRun::liveRows).sum());
         long wantedRows = hasStatistics ? wantedPartRows(inputs, rows, mostWorkers) : rows;
-        int partRows = (int) Math.min(Math.min(wantedRows, Layout.PART_ROWS), affordableBlocks * Layout.BLOCK_ROWS);
+        int partRows =
+                (int) Math.min(Math.min(wantedRows, RunFormat.PART_ROWS), affordableBlocks * RunFormat.BLOCK_ROWS);
         long parts = (rows + partRows - 1) / partRows;
         long workers = Math.max(
                 1, Math.min(Math.min(usefulWorkers, parts), workBytes / workerBytes(partRows, rowBytes, streams)));
@@ -62,7 +63,7 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
     /** A few rows of large runs, as a restore takes, cost a block each. Smaller parts let all workers share that. */
     private static long wantedPartRows(List<MaskedRun> inputs, long liveRows, int workers) {
         long storedRows = inputs.stream().mapToLong(input -> input.run().rows()).sum();
-        boolean isSparse = workers > 1 && storedRows > Math.max(Layout.PART_ROWS, SPARSE_ONE_IN * liveRows);
+        boolean isSparse = workers > 1 && storedRows > Math.max(RunFormat.PART_ROWS, SPARSE_ONE_IN * liveRows);
         return isSparse ? Math.max(FEWEST_SPARSE_PART_ROWS, liveRows / workers / SPARSE_PARTS_PER_WORKER) : liveRows;
     }
 
@@ -87,9 +88,9 @@ record MergeSizing(long totalBytes, long inputBytes, int workers, int partRows) 
     }
 
     private static long workerBytes(int partRows, int rowBytes, int streams) {
-        long buffers = (long) WORKER_BUFFER_BYTES * Math.min(partRows, Layout.BLOCK_ROWS) / Layout.BLOCK_ROWS;
+        long buffers = (long) WORKER_BUFFER_BYTES * Math.min(partRows, RunFormat.BLOCK_ROWS) / RunFormat.BLOCK_ROWS;
         long directoryBytes =
-                DIRECTORY_BYTES + (long) DIRECTORY_BYTES_PER_BLOCK * Layout.groups(partRows, Layout.BLOCK_ROWS);
+                DIRECTORY_BYTES + (long) DIRECTORY_BYTES_PER_BLOCK * RunFormat.groups(partRows, RunFormat.BLOCK_ROWS);
         return buffers + (long) rowBytes * partRows + streams * directoryBytes;
     }
 }

@@ -9,7 +9,7 @@ import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.memory.Reservation;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RunOutput;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.List;
 
 /** Gives a merged run the keys of the rows that went into it, once its parts are written. */
@@ -63,7 +63,7 @@ final class MergedKeys {
         while (paths.advance()) {
             if (!paths.sameAsPrevious()) {
                 visitor.accept(paths.source(), paths.cursor().row(), newRow++);
-                if (newRow % Layout.PART_ROWS == 0) {
+                if (newRow % RunFormat.PART_ROWS == 0) {
                     pause.run();
                 }
             }

@@ -1,7 +1,7 @@
 package dev.ledgerline.core.run.merge;
 
 import dev.ledgerline.core.run.EntryCursor;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.ShortBytes;
 
 /**
@@ -20,7 +20,7 @@ final class OffsetCode {
 
     private static final int STEP_BYTES = 6;
     private static final int COUNT_BITS = 3;
-    private static final int STEPS = Layout.MAX_PATH_BYTES / STEP_BYTES + 1;
+    private static final int STEPS = RunFormat.MAX_PATH_BYTES / STEP_BYTES + 1;
 
     private OffsetCode() {}
 

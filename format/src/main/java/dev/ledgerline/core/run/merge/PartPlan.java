@@ -2,7 +2,7 @@ package dev.ledgerline.core.run.merge;
 
 import dev.ledgerline.core.run.BlockSlice;
 import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.List;
 /** Where each row of a merged part comes from. Reusable, not thread-safe. */
 final class PartPlan {
     /** A kept block ends the block before it early, so keeping short ones would fragment the part. */
-    private static final int SHORTEST_KEPT_BLOCK = Layout.BLOCK_ROWS / 2;
+    private static final int SHORTEST_KEPT_BLOCK = RunFormat.BLOCK_ROWS / 2;
 
     private final List<MaskedRun> inputs;
     private final int[] sourceOfRow;

@@ -6,7 +6,7 @@ import dev.ledgerline.core.run.BlockSlice;
 import dev.ledgerline.core.run.PartWriter;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.run.codec.BytesVector;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -121,9 +121,10 @@ final class StreamMerger {
     private void writeRows(PartWriter part, Band band, int firstRow, int endRow) {
         // A block's vectors fit the processor's cache. Many inputs take longer steps, or each tile is read many times.
         int step = Math.max(
-                Layout.BLOCK_ROWS,
-                Integer.highestOneBit(Math.min(scattered.size() * Layout.TILE_ROWS, targets.length / STEPS_PER_PART)));
-        int shortestStep = band.number == Band.OF_VECTORS ? 1 : Layout.TILE_ROWS;
+                RunFormat.BLOCK_ROWS,
+                Integer.highestOneBit(
+                        Math.min(scattered.size() * RunFormat.TILE_ROWS, targets.length / STEPS_PER_PART)));
+        int shortestStep = band.number == Band.OF_VECTORS ? 1 : RunFormat.TILE_ROWS;
         for (int from = firstRow; from < endRow; ) {
             pause.run();
             int to = Math.min(endRow, from + step);

@@ -7,7 +7,7 @@ import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunFixture;
 import dev.ledgerline.core.run.RunWriter;
-import dev.ledgerline.core.run.codec.Layout;
+import dev.ledgerline.core.run.codec.RunFormat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,7 +25,7 @@ class KeyMergeTest {
         Random random = new Random(1);
         try (RunFixture fixture = new RunFixture()) {
             for (int round = 0; round < 300; round++) {
-                String start = "p".repeat(random.nextBoolean() ? random.nextInt(14) : Layout.MAX_PATH_BYTES - 14);
+                String start = "p".repeat(random.nextBoolean() ? random.nextInt(14) : RunFormat.MAX_PATH_BYTES - 14);
                 List<MaskedRun> inputs = new ArrayList<>();
                 List<Key> expected = new ArrayList<>();
                 for (int left = 1 + random.nextInt(9); left > 0; left--) {
