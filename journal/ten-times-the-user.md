@@ -86,3 +86,8 @@ Clients moved to the six members that still served them, so those made 83% of th
 
 With twice the cores and its objects in memory, that server was 21% busy, and nothing like it happened. But the processes were warm by then too, so the two causes were not told apart.
 Followers that lag should take slots from each other and list less, since their help is what a slow store can least afford.
+
+## The second question
+
+Slow members and lagging followers have been mended on one machine, with six coordinators at most, and with a slowness that the benchmark made. Do those changes bring the p99 down where sixteen members hold a sixteenth each, and are slow as real hosts make them?
+And does a cold cluster still fall behind? The same machines run the build before those changes and the one after them, in turn.
