@@ -65,6 +65,11 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>ops/**</include>
+        <!-- What the manual links to. -->
+        <include>journal/**</include>
+        <include>examples/*/pom.xml</include>
+        <include>examples/*/src/**</include>
+        <include>verification/*/README.md</include>
       </includes>
     </fileSet>
   </fileSets>

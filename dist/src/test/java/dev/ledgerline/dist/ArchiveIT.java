@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -103,6 +104,20 @@ class ArchiveIT {
 
         assertThat(outputOf(terminal.directory(keyboard.toFile()).redirectInput(keys.toFile())))
                 .containsPattern("ran: .*" + completed);
+    }
+
+    @Test
+    void everyPageThatTheManualLinksToIsInTheArchive() throws IOException {
+        Pattern link = Pattern.compile("]\\(([^#:)]+\\.md)[#)]");
+        try (Stream<Path> top = Files.list(home);
+                Stream<Path> docs = Files.list(home.resolve("docs"))) {
+            assertThat(Stream.concat(top, docs).filter(page -> page.toString().endsWith(".md")))
+                    .isNotEmpty()
+                    .allSatisfy(page -> assertThat(
+                                    link.matcher(Files.readString(page)).results())
+                            .allSatisfy(found -> assertThat(page.resolveSibling(found.group(1)))
+                                    .exists()));
+        }
     }
 
     @Test

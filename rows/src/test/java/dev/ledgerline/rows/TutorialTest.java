@@ -17,10 +17,9 @@ class TutorialTest {
     private static final Pattern STEP = Pattern.compile("(?m)^\\$ (.*\\n(?:> .*\\n)*)((?:(?!\\$ |```).*\\n)*)");
 
     @Test
-    void everyCommandPrintsWhatTheTutorialShows(@TempDir Path folder) throws Exception {
-        List<MatchResult> steps = STEP.matcher(Files.readString(Path.of("../docs/tutorial.md")))
-                .results()
-                .toList();
+    void everyCommandPrintsWhatTheReadmeAndTheTutorialShow(@TempDir Path folder) throws Exception {
+        String pages = Files.readString(Path.of("../README.md")) + Files.readString(Path.of("../docs/tutorial.md"));
+        List<MatchResult> steps = STEP.matcher(pages).results().toList();
         assertThat(steps).hasSizeGreaterThan(8);
         Files.createSymbolicLink(
                 folder.resolve("ledgerline"), Path.of("../ledgerline").toRealPath());
