@@ -12,3 +12,14 @@
 | Three plain copies while coordinators ran, which the manual rules out | One lacked a slot. `verify` said so |
 
 Restoring an S3 bucket to a point in time was not tried.
+
+## The manual of 0.5.0
+
+| Tried | Result |
+| --- | --- |
+| The README's first table and the tutorial, word for word, from a fresh clone and from the archive | All 17 commands printed what the pages show. Neither page had said that the archive's command lies in `bin` |
+| The archive's links | **85 led nowhere**, nearly all into the journal. The archive now holds the pages that the manual links to, and `ArchiveIT` checks that |
+| [Moving](../docs/moving.md) a table of delta-rs in, in two imports, and out again after an append | delta-rs appended to the export and read all rows |
+| The examples of the Python page | Ran as written |
+
+The engines' examples, the imports of Iceberg tables and folders, and S3 were not tried again.
