@@ -47,7 +47,10 @@ public record Features(
     /** The entries, after one that names a feature if they are the first to use it. */
     public List<Entry> announcedFor(List<Entry> entries) {
         List<String> forReaders = with(
-                with(readers, KEYS, entries, Features::hasKeys), DeletionVector.FEATURE, entries, Features::hasVectors);
+                with(readers, KEYS, entries, Features::bringsKeys),
+                DeletionVector.FEATURE,
+                entries,
+                Features::hasVectors);
         List<String> forWriters = with(
                 with(writers, FORGOTTEN_PATHS, entries, Entry.TombstonesForgotten.class::isInstance),
                 TOKEN_PATHS,
@@ -78,6 +81,11 @@ public record Features(
                         Stream.concat(readers.stream(), Stream.of(ERASURES)).toList(), writers);
     }
 
+    /** Whether an entry of the table has ever had keys. */
+    public boolean hasKeys() {
+        return readers.contains(KEYS);
+    }
+
     /** Whether an entry of the table has ever stated its file's checksum. */
     public boolean hasChecksums() {
         return writers.contains(EntryChecksum.FEATURE);
@@ -93,7 +101,7 @@ public record Features(
         return entry instanceof Entry.Commit commit && commit.vectors() != null;
     }
 
-    private static boolean hasKeys(Entry entry) {
+    private static boolean bringsKeys(Entry entry) {
         return entry instanceof Entry.KeysFilled
                 || (entry instanceof Entry.Commit commit
                         && commit.change().adds().stream().anyMatch(RunRef::hasKeys));

@@ -8,6 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Features;
 import dev.ledgerline.core.log.LastingKeys;
 import dev.ledgerline.core.log.Outcome;
 import dev.ledgerline.core.log.Receipt;
@@ -76,19 +77,29 @@ final class Repeats {
         }
         columns = Objects.requireNonNullElse(columns, head.definition());
         return new Reading(
-                asStated(schemaFor(earlier, columns), options.schemaVersion()),
+                asStated(schemaFor(earlier, columns, head.features()), options.schemaVersion()),
                 earlier != null && earlier.outcome().sent() == null && hadOneSchema(head, earlier)
                         ? Sent.ANY_SCHEMA
                         : columns.schemaId());
     }
 
-    private static ActionSchema schemaFor(@Nullable Receipt earlier, TableDefinition columns) {
+    /**
+     * Skips the fields that the first copy's release skipped. Not every receipt of formats 1 to 3 tells its format, but a
+     * field that landed has left its feature.
+     */
+    private static ActionSchema schemaFor(@Nullable Receipt earlier, TableDefinition columns, Features features) {
         if (earlier == null) {
             return ActionSchema.of(columns);
         }
-        return earlier.outcome() instanceof Outcome.Unstated
+        Outcome outcome = earlier.outcome();
+        if (outcome instanceof Outcome.Unstated) {
+            return ActionSchema.ofRepeatWithoutKeys(columns);
+        } else if (outcome.sent() != null || features.hasChecksums()) {
+            return ActionSchema.ofRepeat(columns);
+        }
+        return outcome instanceof Outcome.Committed && !features.hasKeys()
                 ? ActionSchema.ofRepeatWithoutKeys(columns)
-                : ActionSchema.ofRepeat(columns);
+                : ActionSchema.ofRepeatWithoutChecksums(columns);
     }
 
     /** For a receipt of an earlier format, which does not tell by which columns its commit was read. */

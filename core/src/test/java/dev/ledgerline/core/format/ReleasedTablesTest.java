@@ -83,9 +83,12 @@ class ReleasedTablesTest {
                     "\"keys\":{\"id\":[1,2]}",
                     "\"keys\":[\"id\"]",
                     "\"_Keys\":1",
+                    "\"crc32c\":5",
                     "\"keys\":{\"id\":[" + "1,".repeat(200_000) + "2]}")) {
                 String line = "{\"add\":{\"path\":\"saved\",\"size\":1," + field + "}}";
                 assertThat(send(sample, line, "saved commit", 1)).isEqualTo(CommitResult.at(4));
+                assertThat(send(sample, line.replace("saved", "unsaved"), "unsaved commit", 2))
+                        .isEqualTo(CommitResult.at(6));
             }
         }
     }

@@ -22,6 +22,7 @@ import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.verify.Inspector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -115,6 +116,21 @@ class StoredTablesTest {
             for (int version : List.of(OLDEST + 1, SampleHistory.ADDS_COLUMN, SampleHistory.RESTORE, NEWEST)) {
                 assertThat(sample.commit(version)).isEqualTo(version);
             }
+        }
+    }
+
+    @Test
+    void aRepeatOfFormatThreeIsKnownThoughItHasAPrivateFieldNamedCrc32c() {
+        byte[] body = String.join("\n", SampleHistory.lines(NEWEST))
+                .replace("{\"add\":{", "{\"add\":{\"crc32c\":5,")
+                .getBytes(StandardCharsets.UTF_8);
+        CommitOptions options = CommitOptions.NONE.withIdempotencyKey("key " + NEWEST);
+        try (SampleTable sample = SampleTable.open(SampleTable.unzip(ARCHIVES.resolve("3.zip")))) {
+            assertThat(sample.table()
+                            .beginCommit(body, body.length, options)
+                            .finish()
+                            .version())
+                    .isEqualTo(NEWEST);
         }
     }
 

@@ -100,7 +100,12 @@ public final class ActionSchema {
         return new ActionSchema(table, Dialect.REPEAT);
     }
 
-    /** The same if that commit is of format 1 or 2: see {@link Dialect#REPEAT_WITHOUT_KEYS}. */
+    /** See {@link Dialect#REPEAT_WITHOUT_CHECKSUMS}. */
+    public static ActionSchema ofRepeatWithoutChecksums(TableDefinition table) {
+        return new ActionSchema(table, Dialect.REPEAT_WITHOUT_CHECKSUMS);
+    }
+
+    /** See {@link Dialect#REPEAT_WITHOUT_KEYS}. */
     public static ActionSchema ofRepeatWithoutKeys(TableDefinition table) {
         return new ActionSchema(table, Dialect.REPEAT_WITHOUT_KEYS);
     }
@@ -153,7 +158,9 @@ public final class ActionSchema {
         COMMIT,
         /** A commit whose key is known. An earlier release may have accepted spellings that are refused now. */
         REPEAT,
-        /** A repeat whose first copy was read when {@code keys} and {@code crc32c} were unknown fields, and skipped. */
+        /** A repeat whose first copy was read when {@code crc32c} was an unknown field, and skipped. */
+        REPEAT_WITHOUT_CHECKSUMS,
+        /** Likewise when {@code keys} was unknown too. */
         REPEAT_WITHOUT_KEYS,
         /**
          * Columns go by their physical names. Nobody can correct a statistic any more, so one that is malformed, or
@@ -164,11 +171,15 @@ public final class ActionSchema {
         IMPORTED;
 
         boolean isRepeat() {
-            return this == REPEAT || this == REPEAT_WITHOUT_KEYS;
+            return this == REPEAT || this == REPEAT_WITHOUT_CHECKSUMS || this == REPEAT_WITHOUT_KEYS;
         }
 
         boolean knows(ActionField field) {
-            return (field != ActionField.KEYS && field != ActionField.CHECKSUM) || this != REPEAT_WITHOUT_KEYS;
+            return switch (this) {
+                case REPEAT_WITHOUT_KEYS -> field != ActionField.KEYS && field != ActionField.CHECKSUM;
+                case REPEAT_WITHOUT_CHECKSUMS -> field != ActionField.CHECKSUM;
+                default -> true;
+            };
         }
 
         boolean isFromDelta() {
