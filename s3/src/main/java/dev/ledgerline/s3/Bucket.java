@@ -19,9 +19,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,8 +35,6 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
@@ -56,6 +53,9 @@ final class Bucket {
 
     private static final long LARGEST_PUT_BYTES = 5_000_000_000L;
     private static final int BYTES_PER_KEY = 400;
+
+    /** A server that writes so many in a row in its own way is left to the SDK, or each would be asked for twice. */
+    private static final int MOST_UNUSUAL_LISTINGS = 8;
 
     /** User metadata that tells one call's write from another's, even when their bytes are equal. */
     private static final String WRITE_TOKEN = "ledgerline-write";
@@ -82,6 +82,7 @@ final class Bucket {
     private final String name;
     private final StagedPut staged;
     private final RequestBudget budget;
+    private final AtomicInteger unusualListings = new AtomicInteger();
     private volatile boolean hasGivenVersion;
 
     /** Set once, so that no write takes a way which the check of the store, that makes the first writes, has not tried. */
@@ -128,7 +129,8 @@ final class Bucket {
 
     /** The cheapest that a process with rights to {@code prefix} can get. */
     SdkHttpResponse anyReply(String prefix) {
-        return listPage(prefix + "clock", 1, request -> {}).sdkHttpResponse();
+        return listPage(new ListingPage.Query(prefix + "clock", "", false, 1, null))
+                .head();
     }
 
     static OptionalLong dateOf(SdkHttpResponse reply) {
@@ -194,6 +196,7 @@ final class Bucket {
         Call call = new Call(
                 SdkHttpMethod.PUT,
                 key,
+                Map.of(),
                 Map.of("Content-Length", Long.toString(length), "Content-MD5", md5),
                 body.contentStreamProvider());
         noteVersionIn(new Attempts("write", location(key), length)
@@ -359,7 +362,7 @@ final class Bucket {
 
     /** -1 if there is no such object. */
     long size(String key) {
-        Call call = new Call(SdkHttpMethod.HEAD, key, Map.of(), null);
+        Call call = new Call(SdkHttpMethod.HEAD, key, Map.of(), Map.of(), null);
         return reading("read", key, 0).run(timeout -> {
             long size = direct.send(call, timeout, (reply, none) -> sizeIn(reply), settings -> headOnce(key, settings)
                     .map(HeadObjectResponse::contentLength)
@@ -418,33 +421,28 @@ final class Bucket {
                         Objects.requireNonNullElse(found.contentLength(), -1L)));
     }
 
-    ListObjectsV2Response listPage(String prefix, int keys, Consumer<ListObjectsV2Request.Builder> details) {
-        // XML cannot carry every character of a key, so they come URL-encoded and the SDK decodes them.
-        BiFunction<Integer, AwsRequestOverrideConfiguration, ListObjectsV2Response> page =
-                (most, timeout) -> whole(client.listObjectsV2(list -> list.bucket(name)
-                        .prefix(prefix)
-                        .maxKeys(most)
-                        .encodingType(EncodingType.URL)
-                        .overrideConfiguration(timeout)
-                        .applyMutation(details)));
-        return reading("list", prefix, (long) keys * BYTES_PER_KEY)
-                .run(
-                        timeout -> page.apply(keys, timeout),
-                        timeout -> page.apply(1, timeout).contents().size());
+    ListingPage listPage(ListingPage.Query query) {
+        return reading("list", query.prefix(), (long) query.keys() * BYTES_PER_KEY)
+                .run(timeout -> listOnce(query, timeout), timeout -> listOnce(query.withKeys(1), timeout)
+                        .objects()
+                        .size());
     }
 
-    /** A 200 can carry any XML, or none, which the SDK would pass on as a listing that has ended. */
-    private static ListObjectsV2Response whole(ListObjectsV2Response page) {
-        String token = page.nextContinuationToken();
-        if (token != null && !token.isEmpty()) {
+    private ListingPage listOnce(ListingPage.Query query, AwsRequestOverrideConfiguration timeout) {
+        Function<AwsRequestOverrideConfiguration, ListingPage> bySdk = settings -> ListingPage.of(
+                client.listObjectsV2(list -> query.fill(list.bucket(name).overrideConfiguration(settings))));
+        if (unusualListings.get() >= MOST_UNUSUAL_LISTINGS) {
+            return bySdk.apply(timeout);
+        }
+        DirectCalls.Reader<ListingPage> usual = (reply, body) -> {
+            if (reply.statusCode() != 200) {
+                return null;
+            }
+            ListingPage page = ListingPage.ofUsual(reply, body);
+            unusualListings.updateAndGet(inRow -> page == null ? inRow + 1 : 0);
             return page;
-        }
-        boolean ends =
-                page.isTruncated() == null ? page.hasContents() || page.hasCommonPrefixes() : !page.isTruncated();
-        if (!ends) {
-            throw unfinishedListing();
-        }
-        return page.toBuilder().nextContinuationToken(null).build();
+        };
+        return direct.send(new Call(SdkHttpMethod.GET, "", query.parameters(), Map.of(), null), timeout, usual, bySdk);
     }
 
     /** The versions and delete markers after a key, or after one version of it. */
@@ -458,14 +456,10 @@ final class Bucket {
                     .encodingType(EncodingType.URL)
                     .overrideConfiguration(timeout));
             if (page.isTruncated() == null || (page.isTruncated() && page.nextKeyMarker() == null)) {
-                throw unfinishedListing();
+                throw ListingPage.unfinished();
             }
             return page;
         });
-    }
-
-    private static SdkClientException unfinishedListing() {
-        return SdkClientException.create("The reply to a listing does not say where it goes on, or that it ends.");
     }
 
     Deleted delete(ObjectIdentifier object, @Nullable ExpiringSignature signature) {
@@ -518,7 +512,7 @@ final class Bucket {
     /** A 404 for a missing bucket, or from something that is no S3 server, must not pass for an absent object. */
     private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> read(
             String key, @Nullable String range, Body.ReplyReader<T> reader) {
-        Call call = new Call(SdkHttpMethod.GET, key, range == null ? Map.of() : Map.of("Range", range), null);
+        Call call = new Call(SdkHttpMethod.GET, key, Map.of(), range == null ? Map.of() : Map.of("Range", range), null);
         DirectCalls.Reader<Optional<T>> usual = (reply, stream) -> switch (reply.statusCode()) {
             case 200, 206 -> Optional.of(reader.read(reply, stream));
             case 404 -> DirectCalls.codeIn(stream).equals("NoSuchKey") ? Optional.empty() : null;
@@ -579,11 +573,11 @@ final class Bucket {
     /** The answer to a HEAD has no body, so only a GET tells who refuses it, and why. */
     private void requireAbsent(String key, AwsRequestOverrideConfiguration timeout) {
         try {
-            client.getObject(
-                    get -> get.bucket(name).key(key).range("bytes=0-0").overrideConfiguration(timeout),
-                    (reply, stream) -> reply);
+            if (read(key, "bytes=0-0", (reply, stream) -> reply).apply(timeout).isEmpty()) {
+                return;
+            }
         } catch (S3Exception refusal) {
-            if (hasCode(refusal, "NoSuchKey") || isImpossibleName(refusal)) {
+            if (isImpossibleName(refusal)) {
                 return;
             } else if (refusal.statusCode() != 416) {
                 throw refusal;

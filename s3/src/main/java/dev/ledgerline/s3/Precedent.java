@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,8 @@ import software.amazon.awssdk.identity.spi.Identity;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * A request about one object as the SDK has sent it, with the endpoint, credentials and signer that it chose. Requests
- * about other objects are made after it, and bear its date, which S3 accepts for minutes.
+ * A request as the SDK has sent it, with the endpoint, credentials and signer that it chose. Requests
+ * of its kind are made after it, and bear its date, which S3 accepts for minutes.
  *
  * @param common with the path up to the key, and without what belongs to the one request
  */
@@ -63,11 +62,14 @@ record Precedent(SdkHttpClient http, SdkHttpRequest common, SelectedAuthScheme<?
             SdkHttpClient http, SdkHttpRequest sent, String key, ExecutionAttributes call) {
         String path = sent.encodedPath();
         String ownPath = SdkHttpUtils.urlEncodeIgnoreSlashes(key);
-        if (!path.endsWith("/" + ownPath)) {
+        if (!key.isEmpty() && !path.endsWith("/" + ownPath)) {
             return Optional.empty();
         }
         SdkHttpRequest.Builder common =
                 sent.toBuilder().encodedPath(path.substring(0, path.length() - ownPath.length()));
+        if (key.isEmpty()) {
+            common.clearQueryParameters();
+        }
         OWN_HEADERS.forEach(common::removeHeader);
         return sent.firstMatchingHeader("X-Amz-Date")
                 .map(date -> new Precedent(
@@ -77,11 +79,12 @@ record Precedent(SdkHttpClient http, SdkHttpRequest common, SelectedAuthScheme<?
                         Clock.fixed(DATE.parse(date, Instant::from), ZoneOffset.UTC)));
     }
 
-    HttpExecuteRequest signedFor(String key, Map<String, String> headers, @Nullable ContentStreamProvider body) {
+    HttpExecuteRequest signedFor(DirectCalls.Call call) {
         SdkHttpRequest.Builder request =
-                common.toBuilder().encodedPath(common.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(key));
-        headers.forEach(request::putHeader);
-        SignedRequest signed = sign(scheme, request.build(), body);
+                common.toBuilder().encodedPath(common.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(call.key()));
+        call.query().forEach(request::putRawQueryParameter);
+        call.headers().forEach(request::putHeader);
+        SignedRequest signed = sign(scheme, request.build(), call.body());
         return HttpExecuteRequest.builder()
                 .request(signed.request())
                 .contentStreamProvider(signed.payload().orElse(null))

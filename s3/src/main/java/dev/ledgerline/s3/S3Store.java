@@ -23,18 +23,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.services.s3.model.CommonPrefix;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A whole bucket as a store: an object's name is its key. */
 final class S3Store implements Store {
@@ -148,33 +143,19 @@ final class S3Store implements Store {
         List<Dated> names = new ArrayList<>();
         String token = null;
         while (names.size() < limit) {
-            String continuation = token;
-            ListObjectsV2Response page = bucket.listPage(
-                    Names.checkedPrefix(prefix),
-                    Math.min(Bucket.MOST_KEYS, limit - names.size()),
-                    request -> request.continuationToken(continuation)
-                            .startAfter(continuation != null || startAfter.isEmpty() ? null : startAfter));
-            page.contents().stream()
-                    .filter(object -> !object.key().endsWith("/"))
-                    .map(S3Store::dated)
+            int keys = Math.min(Bucket.MOST_KEYS, limit - names.size());
+            ListingPage page =
+                    bucket.listPage(new ListingPage.Query(Names.checkedPrefix(prefix), startAfter, false, keys, token));
+            page.objects().stream()
+                    .filter(object -> !object.name().endsWith("/"))
                     .forEach(names::add);
-            token = page.nextContinuationToken();
+            token = page.nextToken();
             // A short page is not the last: only the missing token says so.
             if (token == null) {
                 break;
             }
         }
         return names;
-    }
-
-    /** A HEAD tells whole seconds, and some servers' listings more. */
-    private static Dated dated(S3Object object) {
-        Instant stored = object.lastModified();
-        return new Dated(
-                object.key(),
-                stored == null ? OptionalLong.empty() : OptionalLong.of(stored.getEpochSecond() * 1000),
-                object.eTag(),
-                Objects.requireNonNullElse(object.size(), -1L));
     }
 
     @Override
@@ -189,15 +170,10 @@ final class S3Store implements Store {
         List<String> steps = new ArrayList<>();
         String token = null;
         do {
-            String continuation = token;
-            ListObjectsV2Response page = bucket.listPage(prefix, Bucket.MOST_KEYS, request -> request.delimiter("/")
-                    .continuationToken(continuation)
-                    .startAfter(continuation != null || startAfter.isEmpty() ? null : prefix + startAfter));
-            for (CommonPrefix common : page.commonPrefixes()) {
-                steps.add(common.prefix()
-                        .substring(prefix.length(), common.prefix().length() - 1));
-            }
-            token = page.nextContinuationToken();
+            ListingPage page = bucket.listPage(new ListingPage.Query(
+                    prefix, startAfter.isEmpty() ? "" : prefix + startAfter, true, Bucket.MOST_KEYS, token));
+            page.folders().forEach(name -> steps.add(name.substring(prefix.length(), name.length() - 1)));
+            token = page.nextToken();
         } while (token != null && steps.size() < limit);
         return steps.stream()
                 .sorted(Comparator.comparing(step -> step + "/", Names.ORDER))

@@ -15,6 +15,8 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3Client;
 
 class DirectCallsTest {
@@ -61,6 +63,66 @@ class DirectCallsTest {
 
         assertThat(store.list("", "", 10)).containsExactlyInAnyOrderElementsOf(names);
         assertThat(Stream.of("GET", "HEAD", "PUT")).allMatch(method -> sentDirectly(method) > 0);
+    }
+
+    @Test
+    void aListingAfterAPrecedentSaysWhatTheSdkDoes() {
+        List<String> names = List.of("a", "b c/d+e", "f%20=g&h?i#j<k>", "ü/日本~*'(k)\"");
+        names.forEach(name -> store.put(name, ByteBuffer.allocate(name.length())));
+        List<Store.Dated> bySdk = store.listDated("", "", 10);
+        long before = sentDirectly("GET");
+        int requests = relay.requests().size();
+
+        assertThat(store.listDated("", "", 10)).hasSize(4).isEqualTo(bySdk);
+        assertThat(store.list("", "b c/d+e", 1)).containsExactly(names.get(2));
+        assertThat(store.list("ü/", "", 10)).containsExactly(names.get(3));
+        assertThat(store.list("none/", "", 10)).isEmpty();
+        assertThat(store.foldersAfter("", "", 10)).containsExactly("b c", "ü");
+
+        assertThat(sentDirectly("GET") - before).isEqualTo(5);
+        assertThat(relay.requests()).hasSize(requests + 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<html><body>Maintenance</body></html>",
+                "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>false</IsTruncated>",
+                "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>true</IsTruncated></ListBucketResult>",
+                "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>false</IsTruncated><Contents a='b'/></ListBucketResult>",
+                "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>false</IsTruncated><s3:Contents/></ListBucketResult>",
+                "<ListBucketResult/>"
+            })
+    void anUnusualListingIsAskedForAgain(String reply) {
+        store.put("a", ByteBuffer.allocate(1));
+        store.list("", "", 10);
+        relay.script(FaultyRelay.answer(200, reply));
+
+        assertThat(store.list("", "", 10)).containsExactly("a");
+    }
+
+    @Test
+    void aServerWithListingsOfItsOwnIsNotAskedTwiceForLong() {
+        for (int reply = 0; reply < 100; reply++) {
+            relay.script(FaultyRelay.answer(
+                    200, "<ListBucketResult><!-- --><IsTruncated>false</IsTruncated></ListBucketResult>"));
+        }
+
+        for (int listing = 0; listing < 40; listing++) {
+            assertThat(store.list("", "", 10)).isEmpty();
+        }
+
+        assertThat(relay.requests()).hasSizeLessThan(50);
+    }
+
+    @Test
+    void anAbsentDataFileIsConfirmedAfterAPrecedent() {
+        store.size("absent");
+        long before = sentDirectly("GET");
+
+        assertThat(store.size("other")).isEqualTo(-1);
+
+        assertThat(sentDirectly("GET")).isEqualTo(before + 1);
     }
 
     @Test
