@@ -12,6 +12,7 @@ import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -21,11 +22,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +110,29 @@ class RequiredFilesTest {
         assertThat(node.send(Edit.add("late", SIZE), second)).isEqualTo(4);
         cluster.store.delete(List.of(cluster.dataFile("late")));
         assertThat(node.send(Edit.add("late", SIZE), second)).isEqualTo(4);
+    }
+
+    @Test
+    @Timeout(60)
+    void aBacklogOfCommitsSharesOneSampleOfATableOfEntriesAlone() throws InterruptedException {
+        send(adds("entry-", 1000));
+        Predicate<StoreStep> sampling = Kind.READ.of("/entry-");
+        List<StoreStep> steps = node.store.recordSteps();
+        // The test's clock lets nobody wait for a turn at the log, so either commit may then be refused.
+        Thread second = new Thread(() -> {
+            var unused = catchThrowable(() -> send(Edit.add("second", SIZE)));
+        });
+        node.pauseAt(sampling, () -> {
+            second.start();
+            while (second.isAlive() && second.getState() != Thread.State.TIMED_WAITING) {
+                Thread.onSpinWait();
+            }
+        });
+
+        var unused = catchThrowable(() -> send(Edit.add("first", SIZE)));
+        second.join();
+
+        assertThat(steps).filteredOn(sampling).hasSize(LiveSample.USUAL_FILES);
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.StoreWaits;
+import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ final class RequiredFiles {
     private final TableLog table;
     private final Storage storage;
     private final FileSearch search;
+    private final Lock sampling;
 
     /** How many more paths may come or go before a table that was found to have entries alone is sampled again. */
     private final AtomicLong exemptPaths = new AtomicLong();
@@ -45,6 +48,7 @@ final class RequiredFiles {
         this.table = table;
         this.storage = table.storage();
         this.search = new FileSearch(storage, table.dataFiles());
+        this.sampling = storage.platform().newLock();
     }
 
     /** A look that has begun. */
@@ -64,8 +68,7 @@ final class RequiredFiles {
         Change change = request.change();
         String stated = statedIn(state);
         boolean isStated = "true".equals(stated);
-        boolean isExempt =
-                exemptPaths.addAndGet(-pathsOf(change)) > 0 || state.files().isEmpty();
+        boolean isExempt = spendExemption(change) || state.files().isEmpty();
         // A receiver that has yet to hear of the property vouches for placeholders without a look.
         boolean onlyPlaceholders =
                 isStated && change.addCount() > 0 && request.options().sender().sawFiles();
@@ -139,7 +142,28 @@ final class RequiredFiles {
         return lookAfterSampling(change, state);
     }
 
-    private Result lookAfterSampling(Change change, TableState state) {
+    private boolean spendExemption(Change change) {
+        return exemptPaths.addAndGet(-pathsOf(change)) > 0;
+    }
+
+    /** A new sequencer meets a backlog of commits, and in a table of entries alone the first one's sample exempts them all. */
+    private @Nullable Sample sampleUnlessExempt(Change change, TableState state) {
+        if (!sampling.tryLock()) {
+            StoreWaits.announce();
+            LockWaits.await(sampling, "looking for the table's files");
+            sampling.unlock();
+            return spendExemption(change) ? null : sample(change, state);
+        }
+        try {
+            return spendExemption(change) ? null : sample(change, state);
+        } finally {
+            sampling.unlock();
+        }
+    }
+
+    private record Sample(List<LiveSample.File> files, Set<LiveSample.File> stored) {}
+
+    private Sample sample(Change change, TableState state) {
         List<LiveSample.File> sample = LiveSample.of(storage, state.files(), LiveSample.USUAL_FILES);
         Set<LiveSample.File> stored = ConcurrentHashMap.newKeySet();
         storage.fetchSideBySide(sample.size(), i -> {
@@ -148,12 +172,21 @@ final class RequiredFiles {
             }
         });
         exemptPaths.set(stored.isEmpty() ? state.files().liveFiles() / 2 - pathsOf(change) : 0);
+        return new Sample(sample, stored);
+    }
+
+    private Result lookAfterSampling(Change change, TableState state) {
+        Sample sample = sampleUnlessExempt(change, state);
+        if (sample == null) {
+            return Result.EXEMPT;
+        }
         List<LiveSample.File> placeholders =
-                sample.stream().filter(file -> isPlaceholder(file.size())).toList();
-        List<LiveSample.File> others =
-                sample.stream().filter(file -> !isPlaceholder(file.size())).toList();
-        boolean placeholdersDo = areMostly(placeholders, stored);
-        boolean othersDo = others.isEmpty() ? placeholdersDo : areMostly(others, stored);
+                sample.files.stream().filter(file -> isPlaceholder(file.size())).toList();
+        List<LiveSample.File> others = sample.files.stream()
+                .filter(file -> !isPlaceholder(file.size()))
+                .toList();
+        boolean placeholdersDo = areMostly(placeholders, sample.stored);
+        boolean othersDo = others.isEmpty() ? placeholdersDo : areMostly(others, sample.stored);
         if (!placeholdersDo && !othersDo) {
             return Result.EXEMPT;
         }
