@@ -138,7 +138,7 @@ final class Failover {
     }
 
     void takeOver(TableState seen, String reason) {
-        alone.takeOver(seen, reason);
+        alone.takeVacant(seen, reason);
     }
 
     long consider(Heirs.Motion motion) {
@@ -169,6 +169,11 @@ final class Failover {
 
     boolean isHeirOf(Entry.Fence sequencer) {
         return heirs.of(sequencer).indexOf(peers.self()) == 0;
+    }
+
+    /** See {@link LoneTakeover#hasFailed}. */
+    boolean hasFailed(Entry.Fence sequencer) {
+        return alone.hasFailed(sequencer);
     }
 
     boolean isSuspect(Entry.Fence sequencer) {

@@ -84,7 +84,21 @@ final class LoneTakeover {
         this.trying = platform.newLock();
     }
 
-    void takeOver(TableState seen, String reason) {
+    /**
+     * For a table that nobody sequences. A process that was deposed for being cut off is the first to notice that, and leaves the
+     * others time to take the table.
+     */
+    void takeVacant(TableState seen, String reason) {
+        while (seen.termOrdinal() > 0
+                && head.peek().termOrdinal() == seen.termOrdinal()
+                && missesAll()
+                && head.sinceLogGrew().compareTo(LONG_QUIET) < 0) {
+            platform.sleep(LOOKS_APART);
+        }
+        takeOver(seen, reason);
+    }
+
+    private void takeOver(TableState seen, String reason) {
         try {
             table.takeover().attempt(seen, peers.self());
             if (head.leads(head.peek())) {
@@ -103,6 +117,14 @@ final class LoneTakeover {
         if (end != null) {
             takeOver(end, "the process at that address does not sequence this table of this store");
         }
+    }
+
+    /**
+     * Whether to end its terms in all tables. A process that is cut off finds every idle log standing still, and must not stop
+     * the busy ones for that.
+     */
+    boolean hasFailed(Entry.Fence sequencer) {
+        return peers.suspicion(sequencer.address()) >= 1 && !wasAloneLately();
     }
 
     boolean isSilent(String address) {
@@ -247,9 +269,14 @@ final class LoneTakeover {
         return after == null;
     }
 
-    /** A process that is cut off tries again and again, and so would meet any short pause of a working sequencer. */
+    /**
+     * A process that is cut off tries again and again, and so would meet any short pause of a working sequencer. Its calls also go
+     * on failing for a while after it hears that one again.
+     */
     private boolean mayServeOthers(Entry.Fence silent) {
-        return (state.isMute(silent) || !state.hasHeardItOrItsPredecessor(silent))
+        return (state.isMute(silent)
+                        || !state.hasHeardItOrItsPredecessor(silent)
+                        || peers.hasJustReplied(silent.address()))
                 && head.sinceLogGrew().compareTo(LONG_QUIET) < 0
                 && wasAloneLately();
     }

@@ -98,7 +98,7 @@ public final class Router {
         this.failover = new Failover(table, peers, members, probe, proof, new PeerLine());
         compactor.delegateTo(new Deputies(peers, members, this::sendErrand));
         head.outlastTermsWith(failover::outlast);
-        table.takeover().endTenuresOf(sequencer -> peers.suspicion(sequencer.address()) >= 1);
+        table.takeover().endTenuresOf(failover::hasFailed);
     }
 
     public long send(Request request) {

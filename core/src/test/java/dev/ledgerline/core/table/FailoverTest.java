@@ -328,6 +328,40 @@ class FailoverTest {
     }
 
     @Test
+    void norWhenItHearsTheSequencerAgainAndACallFromBeforeFails() {
+        cutOffWhileOldWrites(third);
+        assertThat(third.table().router().deposeIfQuiet(termAt(third), 0)).isFalse();
+        third.suspects.clear();
+        third.link = Cluster.Delivery::arrive;
+        third.append(1);
+        third.stuck.add("old");
+        cluster.clock.advance(Duration.ofMillis(500));
+
+        assertThat(third.table().router().deposeIfQuiet(termAt(third), 0)).isFalse();
+    }
+
+    @Test
+    void aMemberThatReachesNobodyEndsNoTermButThatOfTheTableWhichItTakes() {
+        TableFixture.commit(old.ledger.create("idle", Cluster.DEFINITION), Edit.add("a", 1), true, CommitOptions.NONE);
+        third.suspects.addAll(List.of("old", heir.self()));
+
+        TableFixture.takeOver(third.ledger.table("idle"));
+
+        assertThat(cluster.isLastTermUnended()).isTrue();
+    }
+
+    @Test
+    void aSequencerThatIsCutOffLeavesTheOthersTimeToTakeItsVacantTable() {
+        old.suspects.addAll(List.of("b", "c"));
+        old.table().log().takeover().standDown(Duration.ZERO);
+        cluster.clock.onNextSleepOf(Duration.ofMillis(100), () -> heir.append(1));
+
+        old.table().router().takeOver(old.table().log().head().peek());
+
+        assertThat(sequencer()).isEqualTo(heir.self());
+    }
+
+    @Test
     void theLastMemberDoesNotWaitLongerForAnHeirThatFreezesBeforeItsFirstAnswer() {
         Stream.of(heir, third).forEach(this::missOld);
         third.assertCurrent();
