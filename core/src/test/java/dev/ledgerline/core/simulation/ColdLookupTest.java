@@ -11,6 +11,7 @@ import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.States;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.write.commit.KeySearch;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedSet;
@@ -61,6 +62,35 @@ class ColdLookupTest {
                 // Each run's manifest, which later searches have. Then footers, filters, page indexes and pages.
                 assertThat(Duration.ofNanos(cold.nanoTime() - startNanos))
                         .isLessThan(ROUND_TRIP.multipliedBy(RUNS + 5));
+            });
+        }
+    }
+
+    @Test
+    void soDoesOneForAKeyHoweverManyRunsOfKeysThereAre() {
+        try (Bench bench = new Bench(1, true, step -> step.kind() == Kind.READ ? ROUND_TRIP : Duration.ZERO)) {
+            bench.run(() -> {
+                Bench.Node writer = bench.start("writer");
+                writer.ledger.create(TableFixture.NAME, TableFixture.DEFINITION.withCheckpointInterval(100));
+                for (int commit = 0; commit < 100 * RUNS; commit++) {
+                    byte[] line = ("{\"add\":{\"path\":\"" + commit + "\",\"size\":1}}\n").getBytes(UTF_8);
+                    writer.ledger
+                            .table(TableFixture.NAME)
+                            .commitLines(line, line.length, CommitOptions.NONE.withIdempotencyKey("key-" + commit));
+                    writer.ledger.checkpointDue();
+                }
+                Bench.Node cold = bench.start("cold");
+                Table table = cold.ledger.table(TableFixture.NAME);
+                TableState state = States.newestOf(table);
+                assertThat(state.layout().keys())
+                        .filteredOn(keys -> !keys.ref().isInline())
+                        .hasSizeGreaterThanOrEqualTo(RUNS);
+                long startNanos = cold.nanoTime();
+
+                assertThat(new KeySearch(States.storageOf(table), KeySearch.hash("unused")).findIn(state.layout()))
+                        .isNull();
+
+                assertThat(Duration.ofNanos(cold.nanoTime() - startNanos)).isLessThan(ROUND_TRIP.multipliedBy(2));
             });
         }
     }

@@ -10,6 +10,7 @@ import dev.ledgerline.core.log.snapshot.AbsentKeys;
 import dev.ledgerline.core.log.snapshot.NamedRuns;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.run.PathSearch;
+import dev.ledgerline.core.run.Prefetch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.lookup.KeyBatch;
@@ -17,9 +18,11 @@ import dev.ledgerline.core.runtime.Platform;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -160,27 +163,39 @@ public final class KeySearch {
         if (layout.keys() == searched) {
             return;
         }
+        List<DatedRun> unasked = new ArrayList<>();
         for (DatedRun keys : layout.keys()) {
-            boolean isTooOld = LastingKeys.include(keys) && keys.newestSlot() < firstSlot;
-            KeyBatch sought = LastingKeys.include(keys) ? lasting : batch;
-            if (sought != null && !isTooOld && !isAnswered(keys)) {
-                Run run = storage.runs().open(keys.ref());
-                run.find(sought, (index, row) -> {
-                    Receipt found = KeyRows.read(keys, run, row);
-                    if (found.key().equals(LastingKeys.LOST)) {
-                        mayBeLost = true;
-                        return;
-                    }
-                    if (LastingKeys.include(keys)) {
-                        lasted = found;
-                    }
-                    if (saved == null || found.version() > saved.version()) {
-                        saved = found;
-                    }
-                });
-                asked.add(keys.id());
+            boolean isSpared = LastingKeys.include(keys) && (lasting == null || keys.newestSlot() < firstSlot);
+            if (!isSpared && !isAnswered(keys)) {
+                unasked.add(keys);
             }
         }
+        List<Run> runs =
+                unasked.stream().map(keys -> storage.runs().open(keys.ref())).toList();
+        // A new sequencer would otherwise wait for the store once for each, with all commits behind it.
+        Prefetch small = new Prefetch();
+        runs.forEach(small::addIfSmall);
+        small.await();
+        for (int i = 0; i < runs.size(); i++) {
+            search(unasked.get(i), runs.get(i));
+        }
         searched = layout.keys();
+    }
+
+    private void search(DatedRun keys, Run run) {
+        run.find(LastingKeys.include(keys) ? Objects.requireNonNull(lasting) : batch, (index, row) -> {
+            Receipt found = KeyRows.read(keys, run, row);
+            if (found.key().equals(LastingKeys.LOST)) {
+                mayBeLost = true;
+                return;
+            }
+            if (LastingKeys.include(keys)) {
+                lasted = found;
+            }
+            if (saved == null || found.version() > saved.version()) {
+                saved = found;
+            }
+        });
+        asked.add(keys.id());
     }
 }
