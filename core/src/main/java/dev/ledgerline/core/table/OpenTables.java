@@ -307,7 +307,7 @@ final class OpenTables {
             return null;
         }
 
-        Allowance.Share share = loading.takeUnless(isNeedless, LOADING_BYTES);
+        Allowance.Share share = loading.takeUnless(isNeedless, name, LOADING_BYTES);
         if (share == null) {
             return null;
         }
@@ -335,7 +335,7 @@ final class OpenTables {
 
     /** The same for an open table. Null as soon as anybody has read it in. */
     Allowance.@Nullable Share awaitRoomIfAbsent(String name) {
-        return loading.takeUnless(() -> isLoaded(name), LOADING_BYTES);
+        return loading.takeUnless(() -> isLoaded(name), name, LOADING_BYTES);
     }
 
     /** For a table that may have grown by much. */

@@ -8,6 +8,7 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -294,6 +295,18 @@ class FailoverTest {
         assertThat(fresh.ledger.admit(TableFixture.NAME)).isNull();
 
         assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void thoseThatWaitToReadOneTableLeaveTheRoomToOthers() {
+        OpenTables tables = cluster.startRemote("fresh").ledger.openTables();
+        try (Allowance.Share first = tables.awaitRoomIfAbsent(TableFixture.NAME)) {
+            assertThat(first).isNotNull();
+            assertThatThrownBy(() -> tables.awaitRoomIfAbsent(TableFixture.NAME))
+                    .isInstanceOf(NoRoomException.class);
+            assertThat(tables.awaitRoomIfAbsent("other")).isNotNull();
+        }
+        assertThat(tables.awaitRoomIfAbsent(TableFixture.NAME)).isNotNull();
     }
 
     @Test

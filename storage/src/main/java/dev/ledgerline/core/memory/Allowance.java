@@ -7,6 +7,9 @@ import dev.ledgerline.core.runtime.Trace;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -25,15 +28,18 @@ public final class Allowance {
     private final Platform platform;
     private final LongConsumer used;
     private final Deque<Share> waiting = new ArrayDeque<>();
+    private final Set<String> subjects = new HashSet<>();
     private long usedBytes;
 
     /** What one piece of work holds. */
     public final class Share implements AutoCloseable {
         private final Semaphore granted = new Semaphore(0);
         private long bytes;
+        private @Nullable String subject;
 
-        private Share(long bytes) {
+        private Share(long bytes, @Nullable String subject) {
             this.bytes = bytes;
+            this.subject = subject;
         }
 
         /** Gives back all but {@code needed}. */
@@ -42,6 +48,8 @@ public final class Allowance {
                 long kept = Math.min(bytes, needed);
                 usedBytes -= bytes - kept;
                 bytes = kept;
+                subjects.remove(subject);
+                subject = null;
                 grant();
             }
         }
@@ -67,16 +75,19 @@ public final class Allowance {
 
     /** Waits a bounded time, and then answers {@code busy}. Work that needs more than there is runs alone. */
     public Share take(long bytes) {
-        Share share = ask(bytes);
+        Share share = ask(bytes, null);
         if (!await(share, LONGEST_WAIT) && withdraw(share)) {
             throw noRoom();
         }
         return share;
     }
 
-    /** Like {@link #take}, for work that another may do meanwhile. Returns null as soon as that has happened. */
-    public @Nullable Share takeUnless(BooleanSupplier isDone, long bytes) {
-        Share share = ask(bytes);
+    /**
+     * Like {@link #take}, for work on a {@code subject} that another may do meanwhile. Returns null as soon as that has happened.
+     * One caller at a time gets room for a subject, until it gives any back, and those that wait for it hold up no others.
+     */
+    public @Nullable Share takeUnless(BooleanSupplier isDone, String subject, long bytes) {
+        Share share = ask(bytes, subject);
         long deadlineNanos = platform.nanoTime() + LONGEST_WAIT.toNanos();
         for (boolean isGranted = false; !isDone.getAsBoolean(); isGranted = await(share, LOOKS_APART)) {
             if (isGranted) {
@@ -91,8 +102,8 @@ public final class Allowance {
         return null;
     }
 
-    private synchronized Share ask(long bytes) {
-        Share share = new Share(Math.min(bytes, totalBytes));
+    private synchronized Share ask(long bytes, @Nullable String subject) {
+        Share share = new Share(Math.min(bytes, totalBytes), subject);
         waiting.addLast(share);
         grant();
         return share;
@@ -118,7 +129,7 @@ public final class Allowance {
         }
         usedBytes += bytes;
         used.accept(usedBytes);
-        return new Share(bytes);
+        return new Share(bytes, null);
     }
 
     public long totalBytes() {
@@ -136,8 +147,17 @@ public final class Allowance {
     }
 
     private void grant() {
-        while (!waiting.isEmpty() && usedBytes + waiting.getFirst().bytes <= totalBytes) {
-            Share next = waiting.removeFirst();
+        for (Iterator<Share> queue = waiting.iterator(); queue.hasNext(); ) {
+            Share next = queue.next();
+            if (subjects.contains(next.subject)) {
+                continue;
+            } else if (usedBytes + next.bytes > totalBytes) {
+                break;
+            }
+            queue.remove();
+            if (next.subject != null) {
+                subjects.add(next.subject);
+            }
             usedBytes += next.bytes;
             next.granted.release();
         }
