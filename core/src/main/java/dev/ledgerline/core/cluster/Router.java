@@ -99,6 +99,7 @@ public final class Router {
         compactor.delegateTo(new Deputies(peers, members, this::sendErrand));
         head.outlastTermsWith(failover::outlast);
         table.takeover().endTenuresOf(failover::hasFailed);
+        table.takeover().succeedAt(peers::self);
     }
 
     public long send(Request request) {

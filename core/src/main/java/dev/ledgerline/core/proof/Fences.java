@@ -11,6 +11,7 @@ import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -28,6 +29,7 @@ public final class Fences {
     private final LogCheck check;
     private final Liveness liveness;
     private final Supplier<TableState> look;
+    private volatile Predicate<Entry.Fence> hasNoHeir = term -> false;
 
     /** @param look reads the log to its end */
     public Fences(Log log, Platform platform, LogCheck check, Liveness liveness, Supplier<TableState> look) {
@@ -50,13 +52,20 @@ public final class Fences {
         return create(end, fence, List.of(fence, new Entry.Resigned()));
     }
 
+    /** Names the sequencers for whose successor nobody need wait. Only speed depends on it. */
+    public void expectNoHeirOf(Predicate<Entry.Fence> hasNoHeir) {
+        this.hasNoHeir = hasNoHeir;
+    }
+
     /** Whether the log has the last slot of {@code found}, whose term is gone. Writes the next fence if nobody else does. */
     public boolean awaitVerdict(TableState found) {
         long ordinal = found.termOrdinal();
         Term last = found.lastTerm();
         Duration waited = last == null ? Duration.ZERO : liveness.sinceEndOfTenure(last);
-        long deadlineNanos =
-                platform.nanoTime() + liveness.fencedWithin(last).minus(waited).toNanos();
+        Duration patience = found.sequencer() != null && hasNoHeir.test(found.sequencer())
+                ? Duration.ZERO
+                : liveness.fencedWithin(last).minus(waited);
+        long deadlineNanos = platform.nanoTime() + patience.toNanos();
         while (true) {
             boolean isKnown = log.terms().newest() > ordinal;
             Slot next = log.terms().readFence(ordinal + 1);

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,17 @@ public final class Takeover {
     /** Has a takeover end the whole tenure of a sequencer whose process {@code hasFailed}, and not only its term. Only speed depends on it. */
     public void endTenuresOf(Predicate<Entry.Fence> hasFailed) {
         this.hasFailed = hasFailed;
+    }
+
+    /**
+     * Tells the address of this process. If it finds an earlier one's term there when it first reads the log, it is the successor
+     * that the others wait for, and must not wait for one itself.
+     */
+    public void succeedAt(Supplier<String> address) {
+        head.fences()
+                .expectNoHeirOf(term -> head.peek().slot() < 0
+                        && !term.address().isEmpty()
+                        && term.address().equals(address.get()));
     }
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */

@@ -161,6 +161,17 @@ class TenuresTest {
     }
 
     @Test
+    void aProcessThatStartsAtItsAddressWaitsForNoOtherSuccessor() {
+        Node restarted = cluster.startRemote("sequencer");
+        TableFixture.takeOver(restarted.ledger.table("u"));
+        long startNanos = cluster.clock.nanoTime();
+
+        restarted.assertCurrent();
+
+        assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
     void aProcessWhoseTenureWasEndedUnawaresTakesItsNextTableInAnother() {
         commit(heir.ledger.create("w", Cluster.DEFINITION));
         Table other = sequencer.ledger.table("w");
