@@ -3,34 +3,14 @@ package dev.ledgerline.core.backup;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.PinInfo;
-import dev.ledgerline.core.backup.EntriesSince.Fate;
 import dev.ledgerline.core.catalog.Placement;
-import dev.ledgerline.core.disk.Resources;
-import dev.ledgerline.core.log.snapshot.DeadRows;
 import dev.ledgerline.core.log.snapshot.Snapshot;
-import dev.ledgerline.core.log.snapshot.Storage;
-import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.RunRef;
-import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to copy a pinned version into a {@link BackupFolder}. Not thread-safe.
@@ -40,7 +20,6 @@ import org.slf4j.LoggerFactory;
  * read met the version's own file, and only then is the manifest written.
  */
 public final class Backup {
-    private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
     private static final String REMEDY = "No backup was made, and the earlier ones are unchanged. Put the file back or"
             + " remove its entry, or pass --allow-missing to back up the entry without it.";
 
@@ -49,12 +28,9 @@ public final class Backup {
 
     private static final int MOST_NAMED = 10;
 
-    private static final Duration SAVE_AT_MOST_EVERY = Duration.ofSeconds(1);
-    private static final Duration SAVE_AT_LEAST_EVERY = Duration.ofMinutes(1);
-
     private final BackupFolder folder;
     private final Copier copier;
-    private final Resources resources;
+    private final RunCopies runs;
     private final Options options;
     private final Tally tally;
     private final List<String> firstProblems = new ArrayList<>();
@@ -84,7 +60,7 @@ public final class Backup {
     private Backup(BackupFolder folder, Copier copier, Options options) {
         this.folder = folder;
         this.copier = copier;
-        this.resources = copier.resources();
+        this.runs = new RunCopies(folder, copier);
         this.options = options;
         this.tally = new Tally(options.allowsMissing(), REMEDY);
     }
@@ -115,7 +91,8 @@ public final class Backup {
 
     private Result attempt(PinInfo pin, Runnable requirePin) {
         Store table = copier.open(pin.location());
-        try (StoredLog log = new StoredLog(new Sources.LogIn(table, pin.incarnation(), null, null), resources)) {
+        try (StoredLog log =
+                new StoredLog(new Sources.LogIn(table, pin.incarnation(), null, null), copier.resources())) {
             if (!log.isThere()) {
                 // The coordinators know if the table has ended or its folder is gone.
                 requirePin.run();
@@ -126,7 +103,7 @@ public final class Backup {
             DataFolders data = new DataFolders(table, image.definition(), copier);
             requireApart(data);
             BackupManifest last = requireUndropped();
-            copyRuns(
+            runs.copy(
                     image,
                     log.storage(),
                     last == null || options.readsBack()
@@ -147,7 +124,7 @@ public final class Backup {
                                 data,
                                 copier,
                                 tally,
-                                (earlier, checked) -> copyRuns(earlier, log.storage(), checked))
+                                (earlier, checked) -> runs.copy(earlier, log.storage(), checked))
                         .mend(manifest)
                         .forEach(this::report);
             }
@@ -170,7 +147,7 @@ public final class Backup {
     private Result replace(
             BackupFolder earlier, BackupManifest unpublished, DataFolders data, StoredLog log, Runnable requirePin) {
         TableImage image = unpublished.image();
-        copyRuns(image, log.storage(), List.of());
+        runs.copy(image, log.storage(), List.of());
         List<RunRef> index = new CarryOver(earlier, folder, data, copier, tally).copy(unpublished);
         tally.leftOut(unpublished.missingFiles());
         long number = publish(
@@ -198,76 +175,6 @@ public final class Backup {
         }
     }
 
-    /** @param checked the runs that an earlier backup has read back */
-    private void copyRuns(TableImage image, Storage source, List<RunRef> checked) {
-        List<RunRef> runs = image.storedRuns();
-        LongConsumer done = copier.meter()
-                .begin(
-                        "Copying the entries",
-                        runs.stream().mapToLong(RunRef::bytes).sum(),
-                        "bytes");
-        for (RunRef run : runs) {
-            List<String> names = run.objectNames();
-            if (copyAbsent(source, names, done) || !checked.contains(run) || bytesOf(names) != run.bytes()) {
-                mendUnlessSound(source, names, storage -> storage.readBack(run, Cores.Priority.BULK));
-            }
-        }
-        for (DeadRows.Saved bitmap : image.storedBitmaps()) {
-            List<String> names = List.of(bitmap.id().objectName("dead"));
-            copyAbsent(source, names, bytes -> {});
-            mendUnlessSound(source, names, bitmap::read);
-        }
-    }
-
-    /** Returns whether any was. */
-    private boolean copyAbsent(Storage source, List<String> names, LongConsumer done) {
-        AtomicBoolean copied = new AtomicBoolean();
-        resources.cores().forEachBlocking(names.size(), i -> {
-            String name = names.get(i);
-            String place = folder.mended().placeOf(name);
-            long size = folder.contents().size(place);
-            if (size >= 0) {
-                folder.contents().makeDurable(place);
-            } else {
-                size = source.store().size(name);
-                if (size < 0) {
-                    throw CorruptException.missing(source.store().location() + "/" + name);
-                }
-                new StoredFile(source.store(), name, size).copyTo(folder.contents(), place, ContentCheck.NONE, null);
-                copied.set(true);
-            }
-            done.accept(size);
-        });
-        return copied.get();
-    }
-
-    private long bytesOf(List<String> names) {
-        AtomicLong bytes = new AtomicLong();
-        resources
-                .cores()
-                .forEachBlocking(
-                        names.size(), i -> bytes.addAndGet(folder.mended().size(names.get(i))));
-        return bytes.get();
-    }
-
-    /** Replaces the damaged ones of {@code names}, from a source that is sound. */
-    private void mendUnlessSound(Storage source, List<String> names, Consumer<Storage> check) {
-        for (Set<String> mended = new HashSet<>(); ; ) {
-            try {
-                check.accept(folder.storage());
-                return;
-            } catch (CorruptException damage) {
-                String name = damage.objectName();
-                if (!names.contains(name) || !mended.add(name)) {
-                    throw damage.renamed(folder.contents().location() + "/" + name);
-                }
-                check.accept(source);
-                folder.mended().giveUp(name);
-                copyAbsent(source, List.of(name), bytes -> {});
-            }
-        }
-    }
-
     private List<RunRef> copyFiles(TableImage image, DataFolders data, EntriesSince since, Runnable requirePin) {
         try (CopyIndex index = new CopyIndex(folder)) {
             Snapshot files = options.allowsMissing()
@@ -278,9 +185,10 @@ public final class Backup {
                 return List.of();
             }
             long stride = options.readsBack() ? 1 : files.liveFiles() / SAMPLED_COPIES + 1;
-            if (new Pass(data, since, index, stride).run(files, requirePin) && stride > 1) {
+            DataPass pass = new DataPass(folder, copier, tally, options.readsBack(), this::report, data, since, index);
+            if (pass.run(files, stride, requirePin) && stride > 1) {
                 tally.forgetUnsound();
-                new Pass(data, since, index, 1).run(files, requirePin);
+                pass.run(files, 1, requirePin);
             }
             return index.runs();
         }
@@ -322,185 +230,5 @@ public final class Backup {
         return other.image().tableId().equals(own.image().tableId())
                 && version > own.image().version()
                 && version <= log.newest().version();
-    }
-
-    /** One walk over the data files. */
-    private final class Pass {
-        private final DataFolders data;
-        private final EntriesSince since;
-        private final CopyIndex index;
-        private final long stride;
-        private long position = resources.platform().randomLong() >>> 2;
-        private volatile boolean hasMetDamage;
-
-        /** @param stride one in so many of the earlier copies is looked for */
-        Pass(DataFolders data, EntriesSince since, CopyIndex index, long stride) {
-            this.since = since;
-            this.data = data;
-            this.index = index;
-            this.stride = stride;
-        }
-
-        /** Returns whether an earlier copy was gone. */
-        boolean run(Snapshot files, Runnable requirePin) {
-            LongConsumer done = copier.meter().begin("Copying the data files", files.liveFiles(), "files");
-            Platform platform = resources.platform();
-            long startNanos = platform.nanoTime();
-            long savedNanos = startNanos;
-            try (FileWalk walk = new FileWalk(folder.storage(), files, index.runs())) {
-                for (List<FileWalk.File> batch = walk.nextBatch(); !batch.isEmpty(); batch = walk.nextBatch()) {
-                    index.add(copy(batch, done));
-                    long nowNanos = platform.nanoTime();
-                    if (isTimeToSave(nowNanos - savedNanos, nowNanos - startNanos)) {
-                        save(requirePin);
-                        savedNanos = platform.nanoTime();
-                    }
-                }
-            }
-            save(requirePin);
-            return hasMetDamage;
-        }
-
-        /** The index says whose file each copy is, which only the pin vouches for. */
-        private void save(Runnable requirePin) {
-            requirePin.run();
-            index.save();
-        }
-
-        private static boolean isTimeToSave(long unsavedNanos, long totalNanos) {
-            return unsavedNanos
-                    >= Math.max(SAVE_AT_MOST_EVERY.toNanos(), Math.min(totalNanos / 20, SAVE_AT_LEAST_EVERY.toNanos()));
-        }
-
-        /** Returns the rows that the index lacks. */
-        private RowBatch copy(List<FileWalk.File> batch, LongConsumer done) {
-            List<FileWalk.File> doubtful = new ArrayList<>();
-            for (FileWalk.File file : batch) {
-                if (file.ownCopy() == null || position++ % stride == 0) {
-                    doubtful.add(file);
-                }
-            }
-            done.accept(batch.size() - doubtful.size());
-            @Nullable Copy[] copies = new Copy[doubtful.size()];
-            Set<FileWalk.File> differing = ConcurrentHashMap.newKeySet();
-            copier.forEach(doubtful, i -> {
-                copies[i] = unlessUnsound(doubtful.get(i), () -> copyOf(doubtful.get(i), differing));
-                done.accept(1);
-            });
-            if (!differing.isEmpty()) {
-                Map<String, Fate> fates =
-                        since.of(doubtful.stream().filter(differing::contains).toList());
-                copier.forEach(doubtful, i -> {
-                    FileWalk.File file = doubtful.get(i);
-                    if (differing.contains(file)) {
-                        copies[i] = unlessUnsound(
-                                file, () -> copyOfDiffering(file, fates.getOrDefault(file.path(), Fate.UNKNOWN)));
-                    }
-                });
-            }
-            RowBatch rows = new RowBatch();
-            for (int i = 0; i < copies.length; i++) {
-                Copy copy = copies[i];
-                if (copy != null && !copy.equals(doubtful.get(i).copy())) {
-                    copy.addTo(rows, doubtful.get(i).path());
-                }
-            }
-            return rows;
-        }
-
-        /** Adds the file to {@code differing} if it is in another run now and has other bytes than its sound copy. */
-        private Copy copyOf(FileWalk.File file, Set<FileWalk.File> differing) {
-            Copy earlier = file.copy();
-            if (earlier == null || !isSound(earlier, file)) {
-                if (file.ownCopy() != null) {
-                    hasMetDamage = true;
-                }
-                return store(file);
-            } else if (file.ownCopy() != null) {
-                return options.readsBack() && hasChanged(file, earlier) ? storeChanged(file, earlier) : earlier;
-            } else if (file.crc32c() != null) {
-                return file.crc32c().intValue() == earlier.checksum() ? earlier.inRun(file.run()) : store(file);
-            }
-            // Neither a size nor a date shows that a path which is in another run now has the same content.
-            if (data.fileOf(file).checksum(ContentCheck.NONE) != earlier.checksum()) {
-                differing.add(file);
-            }
-            return earlier.inRun(file.run());
-        }
-
-        private Copy copyOfDiffering(FileWalk.File file, Fate fate) {
-            Copy earlier = Objects.requireNonNull(file.copy());
-            if (fate != Fate.KEPT) {
-                if (fate == Fate.UNKNOWN) {
-                    requireStoredSince(file, earlier);
-                }
-                return store(file);
-            } else if (options.readsBack() && hasChanged(file, earlier)) {
-                return storeChanged(file, earlier);
-            }
-            LOG.warn(
-                    "The file {} has changed without a commit. This backup has it as it was, in {}.",
-                    data.fileOf(file).location(),
-                    folder.copies().fileOf(earlier, file).location());
-            return earlier.inRun(file.run());
-        }
-
-        /** A copy outlives an original that is plainly unsound. */
-        private boolean hasChanged(FileWalk.File file, Copy copy) {
-            try {
-                return data.fileOf(file).checksum(copier.check()) != copy.checksum();
-            } catch (StoredFile.Unsound e) {
-                return false;
-            }
-        }
-
-        private Copy storeChanged(FileWalk.File file, Copy earlier) {
-            requireStoredSince(file, earlier);
-            report("The file " + data.fileOf(file).location()
-                    + " has changed since it was copied. This backup has it as it is now,"
-                    + " and earlier ones as it was. `ledgerline verify --data` tells whether it is sound.");
-            return store(file);
-        }
-
-        /** Bytes that change by themselves have rotted. */
-        private void requireStoredSince(FileWalk.File file, Copy earlier) {
-            StoredFile source = data.fileOf(file);
-            StoredFile copy = folder.copies().fileOf(earlier, file);
-            if (source.wasStoredBefore(copy)) {
-                throw new StoredFile.Unsound(
-                        source,
-                        "seems damaged: it differs from its copy " + copy.location()
-                                + ", but was not written since. If it is sound, write it again");
-            }
-        }
-
-        private Copy store(FileWalk.File file) {
-            return folder.copies().store(data.fileOf(file), file, copier.check(), tally::copied);
-        }
-
-        private @Nullable Copy unlessUnsound(FileWalk.File file, Supplier<Copy> copy) {
-            try {
-                return file.imported() ? despiteDeltasVacuum(copy) : copy.get();
-            } catch (StoredFile.Unsound problem) {
-                tally.unsound(problem);
-                Copy own = file.ownCopy();
-                // A lost copy must no longer pass for this entry's.
-                return own == null ? null : own.inRun(~file.run());
-            }
-        }
-
-        /** If the original has gone in the middle, a second try reads the spare. */
-        private static Copy despiteDeltasVacuum(Supplier<Copy> copy) {
-            try {
-                return copy.get();
-            } catch (StoredFile.Unsound perhapsDeleted) {
-                return copy.get();
-            }
-        }
-
-        private boolean isSound(Copy copy, FileWalk.File file) {
-            StoredFile stored = folder.copies().fileOf(copy, file);
-            return options.readsBack() ? stored.has(copy.checksum()) : stored.isThere();
-        }
     }
 }
