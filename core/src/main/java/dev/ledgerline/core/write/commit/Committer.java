@@ -3,14 +3,8 @@ package dev.ledgerline.core.write.commit;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.schema.ColumnChanges;
-import dev.ledgerline.api.schema.Comments;
-import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.action.ActionSchema;
 import dev.ledgerline.core.log.DatedRun;
 import dev.ledgerline.core.log.Entry;
@@ -21,7 +15,6 @@ import dev.ledgerline.core.log.snapshot.Rows;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.memory.Loan;
-import dev.ledgerline.core.memory.Sizes;
 import dev.ledgerline.core.plan.HeldCondition;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.RunId;
@@ -36,7 +29,6 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.upkeep.checkpoint.Checkpointer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,8 +51,6 @@ public final class Committer {
     /** The refusals of a preparation that go through the log. */
     private static final Set<ErrorCode> HELD_BACK =
             Set.of(ErrorCode.VERSION_EXPIRED, ErrorCode.NOT_FOUND, ErrorCode.BAD_REQUEST);
-
-    static final int MAX_APPS = 10_000;
 
     private final TableLog table;
     private final Planner planner;
@@ -376,15 +366,14 @@ public final class Committer {
 
         private List<Entry> decideAnew(TableState draft, long timeMillis) {
             StockAppend stock = request.write() instanceof Write.Stock write ? write.append() : null;
-            Entry.Epoch epoch = stock == null ? epoch() : stock.epoch(draft.version() + 1, timeMillis);
+            Entry.Epoch epoch = stock == null ? Epochs.statedIn(options) : stock.epoch(draft.version() + 1, timeMillis);
             boolean isRepeat = stock == null
-                    ? epoch != null && isRepeat(epoch, draft)
+                    ? epoch != null && Epochs.isRepeat(epoch, draft)
                     : stock.isRepeat(draft, change.addCount(), liveAdds(draft));
             if (isRepeat) {
                 if (epoch != null && (stock == null || liveAdds(draft) == 0)) {
-                    requireOwnEpoch(epoch, draft);
+                    Epochs.requireOwn(epoch, options.sender(), draft);
                 }
-
                 return List.of(new Entry.EpochSkipped(request.key(), change.digest(), timeMillis, request.sent()));
             }
             requireAdmissible(draft);
@@ -394,6 +383,7 @@ public final class Committer {
                 Versions.requireUnerased(draft, options.schemaVersion());
             }
             Long revived = revivals.countIn(draft);
+            TableChange alteration = request.write().alteration();
 
             Entry commit = new Entry.Commit(
                     draft.version() + 1,
@@ -405,7 +395,7 @@ public final class Committer {
                     resolution.killedIn(draft.files()),
                     request.key(),
                     options.readVersion() != null,
-                    altered(draft),
+                    alteration == null ? null : Alteration.apply(alteration, draft),
                     request.write().merge(),
                     epoch == null ? null : epoch.by(options.sender().token()),
                     StockAppend.makeRoomFor(epoch, draft),
@@ -422,7 +412,7 @@ public final class Committer {
             if (replacements.addsHaveChecksums()) {
                 return draft.features().announcedWithChecksums(List.of(commit));
             }
-            return request.write().alteration() == null
+            return alteration == null
                     ? List.of(commit)
                     : Stream.of(expiry.entries(draft), tagging.entries(draft), List.of(commit))
                             .flatMap(List::stream)
@@ -442,46 +432,6 @@ public final class Committer {
                                     .map(RunRef::id))
                     .toList();
             return ids.isEmpty() ? null : ids;
-        }
-
-        /** Under another token, a used epoch may be that of a second writer, whose batches are others. */
-        private void requireOwnEpoch(Entry.Epoch epoch, TableState draft) {
-            Entry.Epoch last = draft.epochs().get(epoch.app());
-            if (last != null
-                    && last.writer() != null
-                    && !last.writer().equals(Objects.toString(options.sender().token(), Sender.UNNAMED))) {
-                throw conflict(
-                        ("The epoch %d of %s was committed with %s, so this batch %d may be no repeat. Give each writer an app"
-                                        + " of its own, and a token that takes another's place the same name.")
-                                .formatted(
-                                        last.number(),
-                                        epoch.app(),
-                                        last.writer().equals(Sender.UNNAMED)
-                                                ? "a token without a name"
-                                                : "the token " + last.writer(),
-                                        epoch.number()),
-                        draft);
-            }
-        }
-
-        /** A writer that gives fingerprints repeats only its last batch, so any other old number stands for new rows. */
-        private boolean isRepeat(Entry.Epoch epoch, TableState draft) {
-            Entry.Epoch last = draft.epochs().get(epoch.app());
-            if (last == null || last.number() < epoch.number()) {
-                return false;
-            }
-            boolean isTheLast = last.number() == epoch.number()
-                    && Objects.requireNonNullElse(last.fingerprint(), CommitOptions.NO_FINGERPRINT)
-                            .equals(epoch.fingerprint());
-            if (epoch.fingerprint() == null || isTheLast) {
-                return true;
-            }
-            throw conflict(
-                    ("This batch %d of %s is no repeat of its last, %d. The writer's checkpoint was set back, or"
-                                    + " another writer has a copy of it. Go on from the newest checkpoint, or restore"
-                                    + " the table to a version with an epoch below %1$d ('describe --json').")
-                            .formatted(epoch.number(), epoch.app(), last.number()),
-                    draft);
         }
 
         private long liveAdds(TableState draft) {
@@ -505,22 +455,18 @@ public final class Committer {
             change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
             request.requireUndisturbing(draft);
-            if (options.app() != null
-                    && draft.epochs().size() >= MAX_APPS
-                    && !draft.epochs().containsKey(options.app())) {
-                throw LedgerlineException.tooLarge("A table remembers the epochs of at most " + MAX_APPS + " apps.");
-            }
+            Epochs.requireRoomFor(options.app(), draft);
             String objection = vacuumed.objectionIn(draft);
             objection = objection != null ? objection : spares.objectionIn(draft);
             if (objection != null) {
-                throw conflict(objection, draft);
+                throw Objection.conflict(objection, draft);
             }
             String absent = lookForFiles(draft).await().objection();
             if (absent != null) {
-                throw conflict(absent, draft);
+                throw Objection.conflict(absent, draft);
             }
             if (options.sender().onlyAppends() && liveAdds(draft) > 0) {
-                throw conflict(
+                throw Objection.conflict(
                         "This token may add only new paths, and " + liveAdds(draft) + " of these are live.", draft);
             }
             resolution.requireNoneRevived(draft.files(), removalsToAvoid(draft), draft.version());
@@ -593,59 +539,6 @@ public final class Committer {
             }
         }
 
-        private @Nullable TableDefinition altered(TableState draft) {
-            TableChange how = request.write().alteration();
-            if (how == null) {
-                return null;
-            }
-            TableDefinition next = draft.definition();
-            ColumnChanges changes = how.changeColumns();
-            if (changes != null) {
-                next = next.changing(changes, draft.id());
-            }
-
-            if (!how.addColumns().isEmpty()) {
-                next = next.gaining(how.addColumns(), draft.id());
-            }
-            // These may name a new column.
-            if (!how.properties().isEmpty()) {
-                next = next.withProperties(how.properties());
-                TableProperties.requireEffective(draft.definition().properties(), how.properties());
-            }
-            if (!how.comments().isEmpty()) {
-                next = Comments.changing(next, how.comments());
-            }
-            if (!how.addColumns().isEmpty()
-                    || changes != null
-                    || !how.comments().isEmpty()) {
-                requireCreatable(next);
-            }
-            if (how.indexColumns() != null) {
-                next = next.withIndexColumns(how.indexColumns());
-            }
-            if (how.keyColumns() != null) {
-                next = next.withKeyColumns(how.keyColumns());
-            }
-            return how.retention() == null ? next : next.withRetention(how.retention());
-        }
-
-        /** Every coordinator holds the schema whole, so it may not grow past what one request could have created. */
-        private void requireCreatable(TableDefinition definition) {
-            byte[] json = Json.toBytes(definition);
-            if (json.length > Json.MAX_REQUEST_BYTES) {
-                throw LedgerlineException.tooLarge("With these columns the schema would take "
-                        + Sizes.describe(json.length) + " as JSON, and the limit is "
-                        + Sizes.describe(Json.MAX_REQUEST_BYTES) + ". Nothing was written. Shorten their metadata.");
-            }
-            Json.readRequest(json, TableDefinition.class);
-        }
-
-        private Entry.@Nullable Epoch epoch() {
-            return options.app() == null || options.epoch() == null
-                    ? null
-                    : new Entry.Epoch(options.app(), options.epoch(), options.fingerprint());
-        }
-
         /** Its runs may be gone, so there is no point in reading them. */
         private boolean isStale(TableState state) {
             return change.runs()
@@ -657,10 +550,6 @@ public final class Committer {
             return options.refuseRemoved() || options.sender().onlyAppends()
                     ? DatedRun.refs(state.layout().removals())
                     : List.of();
-        }
-
-        private LedgerlineException conflict(String reason, TableState draft) {
-            return LedgerlineException.conflict(reason + " Nothing was written.", draft.version());
         }
     }
 }

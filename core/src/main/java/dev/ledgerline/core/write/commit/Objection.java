@@ -11,6 +11,11 @@ import dev.ledgerline.core.log.state.TableState;
  * @param isToRestore whether the write is a restore for which no version was found
  */
 public record Objection(ErrorCode code, String detail, boolean isToRestore) {
+    /** The refusal of a write that conflicts with {@code draft}. */
+    static LedgerlineException conflict(String reason, TableState draft) {
+        return LedgerlineException.conflict(reason + " Nothing was written.", draft.version());
+    }
+
     LedgerlineException at(TableState draft) {
         return new LedgerlineException(code, detail, null, code == ErrorCode.CONFLICT ? draft.version() : null);
     }

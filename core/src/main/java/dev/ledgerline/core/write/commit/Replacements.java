@@ -109,7 +109,7 @@ final class Replacements {
                     : LedgerlineException.badRequest(reason);
         }
         if (found.conflict != null) {
-            throw LedgerlineException.conflict(found.conflict + " Nothing was written.", draft.version());
+            throw Objection.conflict(found.conflict, draft);
         }
         return found;
     }

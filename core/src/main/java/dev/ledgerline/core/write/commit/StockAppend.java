@@ -121,7 +121,7 @@ public record StockAppend(
             }
             if (epoch.number() == UNNUMBERED) {
                 kept.remove(epoch.app());
-            } else if (kept.size() < Committer.MAX_APPS) {
+            } else if (kept.size() < Epochs.MAX_APPS) {
                 kept.put(epoch.app(), new Entry.Epoch(epoch.app(), epoch.number(), null).by(epoch.writer()));
             }
         }
