@@ -61,7 +61,7 @@ public final class Maintenance implements AutoCloseable {
     /** Only the thread that opens tables uses it, once that has started. */
     private int tablesStaffed;
 
-    private record Kind(String name, int mostThreads, Duration pause, Rounds<OpenTable> rounds) {}
+    private record Kind(String name, int mostThreads, Duration pause, TableScheduler<OpenTable> rounds) {}
 
     private Maintenance(Ledger ledger) {
         this.ledger = ledger;
@@ -107,56 +107,29 @@ public final class Maintenance implements AutoCloseable {
     public static Maintenance start(Ledger ledger) {
         Maintenance maintenance = new Maintenance(ledger);
         maintenance.staff();
-        maintenance.loop("clock", Duration.ofSeconds(1), () -> {
-            ledger.clock().tend();
-            return false;
-        });
-        maintenance.loop("discover", Duration.ofMillis(500), () -> {
+        maintenance.tick("clock", Duration.ofSeconds(1), ledger.clock()::tend);
+        maintenance.tick("discover", Duration.ofMillis(500), () -> {
             maintenance.staff();
             ledger.discover();
-            return false;
         });
-        maintenance.loop("migrate", Duration.ofSeconds(10), () -> {
-            ledger.migrate();
-            return false;
-        });
-        maintenance.loop("sleep", Duration.ofSeconds(1), () -> {
-            maintenance.putIdleTablesToSleep();
-            return false;
-        });
-        maintenance.loop("schedule", Duration.ofMillis(500), () -> {
+        maintenance.tick("migrate", Duration.ofSeconds(10), ledger::migrate);
+        maintenance.tick("sleep", Duration.ofSeconds(1), maintenance::putIdleTablesToSleep);
+        maintenance.tick("schedule", Duration.ofMillis(500), () -> {
             if (!maintenance.isStoreCrowded()) {
                 IoClass.UPKEEP.run(ledger.schedule()::step);
             }
-            return false;
         });
-        maintenance.loop("failover", Duration.ofMillis(100), () -> {
+        maintenance.tick("failover", Duration.ofMillis(100), () -> {
             ledger.probeStore();
             maintenance.watchOrphans();
-            return false;
         });
-        maintenance.loop("contact", Duration.ofMillis(100), () -> {
-            ledger.checkContact();
-            return false;
-        });
-        maintenance.loop("roster", Duration.ofMillis(250), () -> {
-            ledger.members().tend();
-            return false;
-        });
-        maintenance.loop("greet", Duration.ofMillis(130), () -> {
-            ledger.members().greet();
-            return false;
-        });
-        maintenance.loop("ballast", Duration.ofMillis(500), () -> {
-            IoClass.UPKEEP.run(ledger::restoreBallast);
-            return false;
-        });
+        maintenance.tick("contact", Duration.ofMillis(100), ledger::checkContact);
+        maintenance.tick("roster", Duration.ofMillis(250), ledger.members()::tend);
+        maintenance.tick("greet", Duration.ofMillis(130), ledger.members()::greet);
+        maintenance.tick("ballast", Duration.ofMillis(500), () -> IoClass.UPKEEP.run(ledger::restoreBallast));
         if (Rehearsals.areWorthwhile()) {
             Rehearsals rehearsals = new Rehearsals(maintenance.tables, ledger.planner(), Rehearsals.FEWEST_FILES);
-            maintenance.loop("rehearse", Duration.ofSeconds(1), () -> {
-                rehearsals.runIfDue(maintenance::pause);
-                return false;
-            });
+            maintenance.tick("rehearse", Duration.ofSeconds(1), () -> rehearsals.runIfDue(maintenance::pause));
         }
         return maintenance;
     }
@@ -183,8 +156,8 @@ public final class Maintenance implements AutoCloseable {
                     Duration pause = tablesStaffed == 0
                             ? kind.pause
                             : Collections.max(List.of(kind.pause, SHORTEST_HELPER_PAUSE));
-                    Itinerary itinerary = new Itinerary(tables, platform);
-                    loop(kind.name, pause, () -> kind.rounds.visit(whileWanted(kind, itinerary.next())));
+                    TablesToVisit toVisit = new TablesToVisit(tables, platform);
+                    loop(kind.name, pause, () -> kind.rounds.visit(whileWanted(kind, toVisit.next())));
                 }
             }
         }
@@ -214,7 +187,7 @@ public final class Maintenance implements AutoCloseable {
     }
 
     private void putIdleTablesToSleep() {
-        new Sleep(tables, ledger.schedule())
+        new IdleTables(tables, ledger.schedule())
                 .afterRounds(kinds.stream()
                         .filter(kind -> !MADE_UP_LATER.contains(kind.name))
                         .map(Kind::rounds)
@@ -292,7 +265,7 @@ public final class Maintenance implements AutoCloseable {
     }
 
     private Kind kind(String name, int mostThreads, Duration pause, Function<OpenTable, Duration> work) {
-        return new Kind(name, mostThreads, pause, new Rounds<>(platform::nanoTime, this::quietTime, work));
+        return new Kind(name, mostThreads, pause, new TableScheduler<>(platform::nanoTime, this::quietTime, work));
     }
 
     private Duration quietTime(OpenTable table) {
@@ -301,7 +274,14 @@ public final class Maintenance implements AutoCloseable {
 
     /** For work that looks out for what other processes do, however quiet the table is here. */
     private Kind punctual(String name, Duration pause, Function<OpenTable, Duration> work) {
-        return new Kind(name, 8, pause, new Rounds<>(platform::nanoTime, table -> Duration.ZERO, work));
+        return new Kind(name, 8, pause, new TableScheduler<>(platform::nanoTime, table -> Duration.ZERO, work));
+    }
+
+    private void tick(String name, Duration pause, Runnable work) {
+        loop(name, pause, () -> {
+            work.run();
+            return false;
+        });
     }
 
     /** Repeats {@code round}, pausing whenever it found no work. */

@@ -40,9 +40,9 @@ final class UpkeepSchedule {
     private final TableShares shares;
     private final ChangeNotes notes;
     private final long startMillis;
-    private final Timetable due = new Timetable();
-    private final Timetable unread = new Timetable();
-    private final Timetable forWorkers = new Timetable();
+    private final DueQueue due = new DueQueue();
+    private final DueQueue unread = new DueQueue();
+    private final DueQueue forWorkers = new DueQueue();
     private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
     private final Set<String> woken = ConcurrentHashMap.newKeySet();
     private volatile long workersUntilMillis;

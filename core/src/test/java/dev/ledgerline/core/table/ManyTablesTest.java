@@ -50,7 +50,7 @@ class ManyTablesTest {
 
     private void letSleep(Cluster.Node node) {
         cluster.clock.advance(IDLE);
-        new Sleep(node.ledger.openTables(), node.ledger.schedule()).afterRounds(List.of());
+        new IdleTables(node.ledger.openTables(), node.ledger.schedule()).afterRounds(List.of());
     }
 
     private static void runSchedule(Cluster.Node node) {
@@ -138,8 +138,9 @@ class ManyTablesTest {
         a.append(1);
         a.table().merges().open(MergeRequest.of(null, 1));
         create(a, 1);
-        Rounds<OpenTable> heldUp = new Rounds<>(cluster.clock::nanoTime, table -> Duration.ZERO, table -> IDLE);
-        Sleep sleep = new Sleep(a.ledger.openTables(), a.ledger.schedule());
+        TableScheduler<OpenTable> heldUp =
+                new TableScheduler<>(cluster.clock::nanoTime, table -> Duration.ZERO, table -> IDLE);
+        IdleTables sleep = new IdleTables(a.ledger.openTables(), a.ledger.schedule());
         cluster.clock.advance(IDLE);
 
         sleep.afterRounds(List.of(heldUp));

@@ -8,7 +8,7 @@ import java.util.Collection;
  * The tables for one thread's next round. Going round hundreds every few milliseconds would cost more than their work,
  * so between full rounds it has only those that were last seen to stir. For one thread.
  */
-final class Itinerary {
+final class TablesToVisit {
     private static final Duration FULL_ROUNDS_APART = Duration.ofMillis(250);
     private static final long NANOS_PER_TABLE = 500_000;
 
@@ -16,7 +16,7 @@ final class Itinerary {
     private final Platform platform;
     private long nextFullRoundNanos;
 
-    Itinerary(OpenTables tables, Platform platform) {
+    TablesToVisit(OpenTables tables, Platform platform) {
         this.tables = tables;
         this.platform = platform;
         this.nextFullRoundNanos = platform.nanoTime();

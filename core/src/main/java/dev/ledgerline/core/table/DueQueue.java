@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Names, each with the time at which it falls due. Thread-safe. */
-final class Timetable {
+final class DueQueue {
     private record Due(long millis, String name) {}
 
     private final Map<String, Due> byName = new HashMap<>();

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** One kind of work on many tables, by any number of threads. Each passes over a table that another is at. */
-final class Rounds<T> {
+final class TableScheduler<T> {
     private static final long LONGEST_SLACK_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final class Turn {
@@ -28,7 +28,7 @@ final class Rounds<T> {
      * @param quietTime for how long nothing has happened to a table. Its visits grow as far apart, up to two seconds
      * @param work returns how long the table is left alone in any case
      */
-    Rounds(LongSupplier clock, Function<T, Duration> quietTime, Function<T, Duration> work) {
+    TableScheduler(LongSupplier clock, Function<T, Duration> quietTime, Function<T, Duration> work) {
         this.clock = clock;
         this.quietTime = quietTime;
         this.work = work;

@@ -10,7 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-class RoundsTest {
+class TableSchedulerTest {
     private static final List<String> TABLES = List.of("a", "b", "c");
 
     private final AtomicLong nanos = new AtomicLong();
@@ -20,7 +20,7 @@ class RoundsTest {
         List<String> begun = new CopyOnWriteArrayList<>();
         CompletableFuture<Void> hanging = new CompletableFuture<>();
         CompletableFuture<Void> freed = new CompletableFuture<>();
-        Rounds<String> rounds = new Rounds<>(nanos::get, table -> Duration.ZERO, table -> {
+        TableScheduler<String> rounds = new TableScheduler<>(nanos::get, table -> Duration.ZERO, table -> {
             begun.add(table);
             if (table.equals("a")) {
                 hanging.complete(null);
@@ -42,8 +42,8 @@ class RoundsTest {
     void aQuietTableIsVisitedEverMoreSeldomAndAtOnceWhenItStirs() {
         AtomicLong stirredNanos = new AtomicLong();
         AtomicLong visits = new AtomicLong();
-        Rounds<String> rounds =
-                new Rounds<>(nanos::get, table -> Duration.ofNanos(nanos.get() - stirredNanos.get()), table -> {
+        TableScheduler<String> rounds =
+                new TableScheduler<>(nanos::get, table -> Duration.ofNanos(nanos.get() - stirredNanos.get()), table -> {
                     visits.incrementAndGet();
                     return Duration.ofMillis(10);
                 });
@@ -63,7 +63,7 @@ class RoundsTest {
     @Test
     void eachTableRestsForAsLongAsItsWorkSaid() {
         List<String> begun = new ArrayList<>();
-        Rounds<String> rounds = new Rounds<>(nanos::get, table -> Duration.ZERO, table -> {
+        TableScheduler<String> rounds = new TableScheduler<>(nanos::get, table -> Duration.ZERO, table -> {
             begun.add(table);
             return Duration.ofNanos(TABLES.indexOf(table));
         });
