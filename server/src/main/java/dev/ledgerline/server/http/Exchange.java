@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
@@ -202,6 +203,19 @@ public final class Exchange implements Caller {
      */
     public void runIn(Lane lane, Runnable step) {
         steps.runIn(lane, step);
+    }
+
+    /** Runs a step whose result is the reply, as JSON. */
+    public void answerIn(Lane lane, Supplier<?> step) {
+        runIn(lane, () -> sendJson(200, step.get()));
+    }
+
+    /** Runs a step whose reply has no content. */
+    public void acknowledgeIn(Lane lane, Runnable step) {
+        runIn(lane, () -> {
+            step.run();
+            sendNoContent();
+        });
     }
 
     /** Reads the body as JSON, whatever its Content-Type, and runs a step with it. No body counts as {@code {}}. */

@@ -25,23 +25,18 @@ record BackupRoutes(Tables tables, Admission lanes) {
     }
 
     private void pin(Exchange exchange) {
-        exchange.runIn(
-                lanes.commits(),
-                () -> exchange.sendJson(200, pins(exchange).pin(exchange.path().text("id"))));
+        exchange.answerIn(
+                lanes.commits(), () -> pins(exchange).pin(exchange.path().text("id")));
     }
 
     private void renew(Exchange exchange) {
-        exchange.runIn(
-                lanes.commits(),
-                () -> exchange.sendJson(
-                        200, pins(exchange).renew(exchange.path().text("id"))));
+        exchange.answerIn(
+                lanes.commits(), () -> pins(exchange).renew(exchange.path().text("id")));
     }
 
     private void release(Exchange exchange) {
-        exchange.runIn(lanes.commits(), () -> {
-            pins(exchange).release(exchange.path().text("id"));
-            exchange.sendNoContent();
-        });
+        exchange.acknowledgeIn(
+                lanes.commits(), () -> pins(exchange).release(exchange.path().text("id")));
     }
 
     private void begin(Exchange exchange) {
@@ -52,10 +47,8 @@ record BackupRoutes(Tables tables, Admission lanes) {
     }
 
     private void publish(Exchange exchange) {
-        exchange.runIn(
-                lanes.heavy(),
-                () -> exchange.sendJson(
-                        200, recoveries(exchange).publish(exchange.path().text("id"))));
+        exchange.answerIn(lanes.heavy(), () -> recoveries(exchange)
+                .publish(exchange.path().text("id")));
     }
 
     private TablePins pins(Exchange exchange) {

@@ -68,10 +68,8 @@ record HistoryRoutes(Tables tables, VersionWatch watch, Admission lanes) {
     private void history(Exchange exchange) {
         long before = exchange.query().numberOr(Long.MAX_VALUE, "before", 0, Long.MAX_VALUE);
         int limit = (int) exchange.query().numberOr(DEFAULT_LIMIT, "limit", 1, MAX_LIMIT);
-        exchange.runIn(
-                lanes.reads(),
-                () -> exchange.sendJson(
-                        200, Map.of("commits", tables.open(exchange).history(before, limit))));
+        exchange.answerIn(
+                lanes.reads(), () -> Map.of("commits", tables.open(exchange).history(before, limit)));
     }
 
     private void changes(Exchange exchange) {

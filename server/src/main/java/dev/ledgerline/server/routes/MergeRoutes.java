@@ -69,15 +69,11 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
     }
 
     private void describe(Exchange exchange) {
-        exchange.runIn(
-                lanes.reads(), () -> exchange.sendJson(200, merges(exchange).get(id(exchange))));
+        exchange.answerIn(lanes.reads(), () -> merges(exchange).get(id(exchange)));
     }
 
     private void abandon(Exchange exchange) {
-        exchange.runIn(lanes.commits(), () -> {
-            merges(exchange).abandon(id(exchange));
-            exchange.sendNoContent();
-        });
+        exchange.acknowledgeIn(lanes.commits(), () -> merges(exchange).abandon(id(exchange)));
     }
 
     private void commit(Exchange exchange) {
@@ -89,9 +85,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
         if (exchange.query().optionalText("app") != null || exchange.query().optionalText("epoch") != null) {
             String app = exchange.query().text("app");
             long epoch = exchange.query().number("epoch");
-            exchange.runIn(
-                    lanes.heavy(),
-                    () -> exchange.sendJson(200, merges(exchange).commitEpoch(id(exchange), stated, app, epoch)));
+            exchange.answerIn(lanes.heavy(), () -> merges(exchange).commitEpoch(id(exchange), stated, app, epoch));
             return;
         }
         exchange.runIn(
@@ -148,10 +142,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
 
     private void renewLease(Exchange exchange) {
         int number = task(exchange);
-        exchange.runIn(lanes.commits(), () -> {
-            merges(exchange).renewLease(id(exchange), number);
-            exchange.sendNoContent();
-        });
+        exchange.acknowledgeIn(lanes.commits(), () -> merges(exchange).renewLease(id(exchange), number));
     }
 
     private void lease(Exchange exchange) {

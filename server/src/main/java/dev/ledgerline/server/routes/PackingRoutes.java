@@ -49,9 +49,7 @@ record PackingRoutes(Tables tables, Admission lanes) {
     }
 
     private void describe(Exchange exchange) {
-        exchange.runIn(
-                lanes.tasks(),
-                () -> exchange.sendJson(200, tables.open(exchange).upkeep()));
+        exchange.answerIn(lanes.tasks(), () -> tables.open(exchange).upkeep());
     }
 
     private void hold(Exchange exchange) {
@@ -60,27 +58,19 @@ record PackingRoutes(Tables tables, Admission lanes) {
     }
 
     private void renew(Exchange exchange) {
-        exchange.runIn(
-                lanes.commits(), () -> exchange.sendJson(200, pins(exchange).renewHold(id(exchange))));
+        exchange.answerIn(lanes.commits(), () -> pins(exchange).renewHold(id(exchange)));
     }
 
     private void release(Exchange exchange) {
-        exchange.runIn(lanes.commits(), () -> {
-            pins(exchange).releaseHold(id(exchange));
-            exchange.sendNoContent();
-        });
+        exchange.acknowledgeIn(lanes.commits(), () -> pins(exchange).releaseHold(id(exchange)));
     }
 
     private void takeTurn(Exchange exchange) {
-        exchange.runIn(
-                lanes.commits(), () -> exchange.sendJson(200, pins(exchange).takeTurn(id(exchange))));
+        exchange.answerIn(lanes.commits(), () -> pins(exchange).takeTurn(id(exchange)));
     }
 
     private void endTurn(Exchange exchange) {
-        exchange.runIn(lanes.commits(), () -> {
-            pins(exchange).endTurn(id(exchange));
-            exchange.sendNoContent();
-        });
+        exchange.acknowledgeIn(lanes.commits(), () -> pins(exchange).endTurn(id(exchange)));
     }
 
     private TablePins pins(Exchange exchange) {

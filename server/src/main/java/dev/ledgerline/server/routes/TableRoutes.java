@@ -50,28 +50,20 @@ record TableRoutes(Tables tables, Admission lanes) {
 
     private void describe(Exchange exchange) {
         At at = Tables.at(exchange);
-        exchange.runIn(
-                lanes.reads(),
-                () -> exchange.sendJson(200, tables.openToRead(exchange).describe(at)));
+        exchange.answerIn(lanes.reads(), () -> tables.openToRead(exchange).describe(at));
     }
 
     private void tags(Exchange exchange) {
-        exchange.runIn(
-                lanes.reads(),
-                () -> exchange.sendJson(
-                        200, Map.of("tags", tables.open(exchange).tags())));
+        exchange.answerIn(
+                lanes.reads(), () -> Map.of("tags", tables.open(exchange).tags()));
     }
 
     private void keyProgress(Exchange exchange) {
-        exchange.runIn(
-                lanes.heavy(),
-                () -> exchange.sendJson(200, tables.open(exchange).keyProgress()));
+        exchange.answerIn(lanes.heavy(), () -> tables.open(exchange).keyProgress());
     }
 
     private void indexes(Exchange exchange) {
-        exchange.runIn(
-                lanes.reads(),
-                () -> exchange.sendJson(200, tables.open(exchange).indexes()));
+        exchange.answerIn(lanes.reads(), () -> tables.open(exchange).indexes());
     }
 
     private void create(Exchange exchange) {
