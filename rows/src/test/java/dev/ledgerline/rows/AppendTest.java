@@ -109,7 +109,7 @@ class AppendTest {
         cluster.append("t", "id\n1\n");
         cluster.client.table("t").alter(new TableChange(Schemas.fields("note string"), null));
 
-        assertThat(cluster.append("t", "id\n2\n").absentColumns()).containsExactly("note");
+        assertThat(cluster.append("t", "id\n2\n").filesLacking().keySet()).containsExactly("note");
         assertThat(cluster.select("FROM t")).containsExactly("(1, NULL)", "(2, NULL)");
     }
 
@@ -126,7 +126,8 @@ class AppendTest {
                                 "t",
                                 List.of(cluster.putParquet("t", "a", "SELECT 3::BIGINT AS id")),
                                 AppendOptions.DEFAULTS)
-                        .absentColumns())
+                        .filesLacking()
+                        .keySet())
                 .containsExactly("kg");
     }
 

@@ -27,9 +27,6 @@ public record Slot(
         @Tag("u") int unconfirmed,
         @Tag("e") List<Entry> entries)
         implements Versioned {
-    /** So many of a stored slot's first bytes hold its stamp. */
-    public static final int STAMP_BYTES = 64;
-
     /** Tells a slot from any other that has had its number, since a term writes each number once. */
     public record Stamp(@Tag("m") long term, @Tag("d") long digest) {}
 

@@ -449,10 +449,6 @@ public final class Head {
         return check;
     }
 
-    History history() {
-        return history;
-    }
-
     void noteServed(long slot) {
         lastSlot.accumulateAndGet(slot, Math::max);
     }

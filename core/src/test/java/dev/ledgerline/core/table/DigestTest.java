@@ -63,9 +63,7 @@ class DigestTest {
             assertThat(replayed.chain()).isEqualTo(written.chain());
         }
         byte[] last = objects.read(cluster.logFolder() + cluster.slotName(written.slot()));
-        assertThat(Slot.stampIn(Arrays.copyOf(last, Slot.STAMP_BYTES)))
-                .isNotNull()
-                .isEqualTo(written.stamp());
+        assertThat(Slot.stampIn(Arrays.copyOf(last, 64))).isNotNull().isEqualTo(written.stamp());
     }
 
     @Test

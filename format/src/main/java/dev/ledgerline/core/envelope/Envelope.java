@@ -8,6 +8,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
@@ -265,8 +266,6 @@ public enum Envelope {
     }
 
     private static int checksum(byte[] sealed) {
-        CRC32C crc = new CRC32C();
-        crc.update(sealed, 0, sealed.length - Integer.BYTES);
-        return (int) crc.getValue();
+        return Crc32c.of(sealed, 0, sealed.length - Integer.BYTES);
     }
 }

@@ -3,10 +3,10 @@ package dev.ledgerline.core.keys;
 import dev.ledgerline.api.KeyHash;
 import dev.ledgerline.core.disk.Spill;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Store;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +34,8 @@ public record KeyObjects(@Nullable Store place, UnaryOperator<String> names, lon
 
     /** Of the section at {@code extent}, whose bytes begin at {@code start}. */
     int checksum(Extent extent, byte[] bytes, int start) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, start, extent.length() - CHECKSUM_BYTES);
-        return (int) (crc.getValue() ^ KeyHash.of(seed ^ ((long) extent.object() << Integer.SIZE | extent.offset())));
+        return Crc32c.of(bytes, start, extent.length() - CHECKSUM_BYTES)
+                ^ (int) KeyHash.of(seed ^ ((long) extent.object() << Integer.SIZE | extent.offset()));
     }
 
     CorruptException corrupt(Extent extent, String problem) {

@@ -86,12 +86,6 @@ public final class EntryBatch {
         return stretches;
     }
 
-    public int[] ascendingRows(Stretch stretch) {
-        int[] ascending = Arrays.copyOfRange(rows, stretch.from, stretch.to);
-        Arrays.sort(ascending);
-        return ascending;
-    }
-
     /** The stretch's entries, in the order of their rows. */
     public int[] inRowOrder(Stretch stretch) {
         long[] keys = new long[stretch.to - stretch.from];

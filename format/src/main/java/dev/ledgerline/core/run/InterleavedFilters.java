@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.run.lookup.KeyFilter;
+import dev.ledgerline.core.store.Crc32c;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ final class InterleavedFilters {
     }
 
     static int checksum(byte[] line, int start, int length, long offsetInFile) {
-        return RunFormat.checksum(line, start, length) ^ (int) Hashes.fold(offsetInFile);
+        return Crc32c.of(line, start, length) ^ (int) Hashes.fold(offsetInFile);
     }
 
     /** The run's place in what {@link #narrow} returns, or -1. */

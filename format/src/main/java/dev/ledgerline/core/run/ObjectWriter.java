@@ -4,6 +4,7 @@ import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.Limits;
 import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Upload;
 import java.nio.ByteBuffer;
@@ -102,7 +103,7 @@ final class ObjectWriter implements AutoCloseable {
     }
 
     private int seal(int salt) {
-        buffer.writeInt(RunFormat.checksum(buffer.bytes, sectionStart, buffer.size - sectionStart) ^ salt);
+        buffer.writeInt(Crc32c.of(buffer.bytes, sectionStart, buffer.size - sectionStart) ^ salt);
         int length = buffer.size - sectionStart;
         Limits.checkSection(length);
         return length;

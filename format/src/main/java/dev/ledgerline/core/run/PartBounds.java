@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.VectorEncoder;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Upload;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -136,7 +137,7 @@ final class PartBounds implements AutoCloseable {
                     bounds.writeTo(parts.size(), encoder, body);
                     out.write(ByteBuffer.allocate(HEADER_BYTES + body.size)
                             .putInt(body.size)
-                            .putInt(RunFormat.checksum(body.bytes, 0, body.size) ^ code ^ seed)
+                            .putInt(Crc32c.of(body.bytes, 0, body.size) ^ code ^ seed)
                             .put(body.bytes, 0, body.size)
                             .flip());
                 });
@@ -155,7 +156,7 @@ final class PartBounds implements AutoCloseable {
             spill.requireIntact(length >= 0 && length <= RunFormat.MAX_SECTION_BYTES);
             byte[] body = new byte[length + ByteSource.SLACK_BYTES];
             spill.read(name, offset + HEADER_BYTES, body, 0, length);
-            spill.requireIntact(header.getInt() == (RunFormat.checksum(body, 0, length) ^ code ^ seed));
+            spill.requireIntact(header.getInt() == (Crc32c.of(body, 0, length) ^ code ^ seed));
             offset += HEADER_BYTES + length;
             ByteSource in = new ByteSource();
             in.wrap(body, 0, length);

@@ -4,6 +4,7 @@ import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.RunFormat;
+import dev.ledgerline.core.store.Crc32c;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +99,6 @@ final class SectionReader {
 
     private boolean select(long offset, int length, int salt) {
         ByteSource in = reopen(offset, length);
-        return (RunFormat.checksum(in.bytes, in.position, in.remaining()) ^ salt)
-                == LittleEndian.getInt(in.bytes, in.limit);
+        return (Crc32c.of(in.bytes, in.position, in.remaining()) ^ salt) == LittleEndian.getInt(in.bytes, in.limit);
     }
 }

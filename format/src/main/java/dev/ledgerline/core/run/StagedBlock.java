@@ -8,6 +8,7 @@ import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.codec.VectorDecoder;
 import dev.ledgerline.core.run.codec.VectorEncoder;
+import dev.ledgerline.core.store.Crc32c;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -156,7 +157,7 @@ final class StagedBlock {
             int[] checksums = new int[groups];
             for (int group = 0; group < groups; group++) {
                 starts[group + 1] = starts[group] + pieces[group].size;
-                checksums[group] = RunFormat.checksum(pieces[group].bytes, 0, pieces[group].size);
+                checksums[group] = Crc32c.of(pieces[group].bytes, 0, pieces[group].size);
             }
             long offset = file.extend(starts[groups]);
             for (int group = 0; group < groups; group++) {
@@ -189,7 +190,7 @@ final class StagedBlock {
             int length = band.starts[group + 1] - band.starts[group];
             buffer.reserve(length + ByteSource.SLACK_BYTES);
             if (!file.read(band.offset + band.starts[group], buffer.bytes, 0, length)
-                    || RunFormat.checksum(buffer.bytes, 0, length) != band.checksums[group]) {
+                    || Crc32c.of(buffer.bytes, 0, length) != band.checksums[group]) {
                 return false;
             }
             ByteSource in = new ByteSource().wrap(buffer.bytes, 0, length);

@@ -4,6 +4,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.store.Crc32c;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
@@ -13,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * The actions of a commit or of a task's result, as durable or inline runs. Immutable.
@@ -120,9 +120,7 @@ public record Change(List<RunRef> adds, List<RunRef> removes, boolean dataChange
     }
 
     private static int checksum(byte[] handle) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(handle, 0, handle.length - Integer.BYTES);
-        return (int) checksum.getValue();
+        return Crc32c.of(handle, 0, handle.length - Integer.BYTES);
     }
 
     private static long rows(List<RunRef> runs) {

@@ -12,6 +12,7 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Store;
 import java.lang.reflect.InvocationTargetException;
@@ -113,7 +114,7 @@ class RunDamageTest {
         fixture.store.damage(small.ref().id().objectName("0"), bytes -> {
             int footer = bytes.length - LittleEndian.getInt(bytes, bytes.length - Footer.TRAILER_BYTES);
             bytes[footer]++;
-            LittleEndian.putInt(bytes, bytes.length - 4, RunFormat.checksum(bytes, footer, bytes.length - 4 - footer));
+            LittleEndian.putInt(bytes, bytes.length - 4, Crc32c.of(bytes, footer, bytes.length - 4 - footer));
             return bytes;
         });
 

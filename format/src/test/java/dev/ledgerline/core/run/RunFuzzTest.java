@@ -16,6 +16,7 @@ import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores.Priority;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.MemoryStore;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -153,7 +154,7 @@ class RunFuzzTest {
             int end = Math.min(section.payloadBytes(), at + (random.nextInt(4) == 0 ? 1 + random.nextInt(11) : 1));
             Arrays.fill(bytes, section.offset() + at, section.offset() + end, value);
         }
-        int checksum = RunFormat.checksum(bytes, section.offset(), section.payloadBytes()) ^ section.salt();
+        int checksum = Crc32c.of(bytes, section.offset(), section.payloadBytes()) ^ section.salt();
         LittleEndian.putInt(bytes, section.offset() + section.payloadBytes(), checksum);
         return bytes;
     }

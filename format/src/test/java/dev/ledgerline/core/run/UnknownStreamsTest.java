@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.Kind;
-import dev.ledgerline.core.run.codec.RunFormat;
 import dev.ledgerline.core.run.merge.Duplicates;
 import dev.ledgerline.core.run.merge.RunMerger;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.Crc32c;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -49,7 +49,7 @@ class UnknownStreamsTest {
         assertThat(text).containsOnlyOnce(varint(LATER.code() - KEPT.code()));
         byte[] bytes = text.replace(varint(LATER.code() - KEPT.code()), varint(ninthRole - KEPT.code()))
                 .getBytes(StandardCharsets.ISO_8859_1);
-        int checksum = RunFormat.checksum(bytes, bytes.length - run.footerLength(), run.footerLength() - Integer.BYTES);
+        int checksum = Crc32c.of(bytes, bytes.length - run.footerLength(), run.footerLength() - Integer.BYTES);
         ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(bytes.length - Integer.BYTES, checksum);
         return RunRef.readFrom(ByteBuffer.wrap(bytes));
     }

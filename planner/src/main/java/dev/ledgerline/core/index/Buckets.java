@@ -7,6 +7,7 @@ import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.interval.Intervals;
 import dev.ledgerline.core.run.codec.ByteSink;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Upload;
 import java.nio.ByteBuffer;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /**
  * Deals records into stretches of the curve that a sample shows to be equally full. All buckets share one spill, in
@@ -116,9 +116,7 @@ final class Buckets implements AutoCloseable {
 
     /** Of a chunk's records and the place that follows them. Those of another spill fail it. */
     private int checksum(byte[] bytes, int start, int recordBytes) {
-        CRC32C sum = new CRC32C();
-        sum.update(bytes, start, recordBytes + PLACE_BYTES);
-        return (int) sum.getValue() ^ seed;
+        return Crc32c.of(bytes, start, recordBytes + PLACE_BYTES) ^ seed;
     }
 
     private final class Bucket implements RecordSource {

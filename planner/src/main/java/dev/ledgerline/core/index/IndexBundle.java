@@ -7,6 +7,7 @@ import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.MalformedException;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Crc32c;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -34,7 +35,7 @@ public final class IndexBundle {
             write(name.getBytes(UTF_8), out);
             write(content, out);
         });
-        out.writeInt(Pieces.checksum(out.bytes, 0, out.size));
+        out.writeInt(Crc32c.of(out.bytes, 0, out.size));
         return ByteBuffer.wrap(out.bytes, 0, out.size);
     }
 
@@ -46,7 +47,7 @@ public final class IndexBundle {
     /** Throws {@code corrupt} if the object {@code name} is not as it was written */
     public static IndexBundle read(String name, byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
-        if (end < 0 || Pieces.checksum(bytes, 0, end) != LittleEndian.getInt(bytes, end)) {
+        if (end < 0 || Crc32c.of(bytes, 0, end) != LittleEndian.getInt(bytes, end)) {
             throw new CorruptException(name, "its checksum does not match");
         }
         ByteSource in = new ByteSource().wrap(Arrays.copyOf(bytes, end + ByteSource.SLACK_BYTES), 0, end);

@@ -11,6 +11,7 @@ import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.MalformedException;
 import dev.ledgerline.core.run.codec.PackedNumbers;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +56,7 @@ final class IndexHead {
     static IndexHead read(byte[] object, RunRef run, FacetStreams column, Store store) {
         String name = ColumnIndex.headName(run.id(), column);
         int end = object.length - Integer.BYTES;
-        if (end < 0 || Pieces.checksum(object, 0, end) != LittleEndian.getInt(object, end)) {
+        if (end < 0 || Crc32c.of(object, 0, end) != LittleEndian.getInt(object, end)) {
             throw new CorruptException(name, "its checksum does not match");
         }
         ByteSink identity = identityOf(run, column);
@@ -78,7 +79,7 @@ final class IndexHead {
         pieces.finish(out);
         content.writeLegend(out);
         writeLeaves(content.unbounded(), tree.leaves, out);
-        out.writeInt(Pieces.checksum(out.bytes, 0, out.size));
+        out.writeInt(Crc32c.of(out.bytes, 0, out.size));
         return Arrays.copyOf(out.bytes, out.size);
     }
 

@@ -1,6 +1,7 @@
 package dev.ledgerline.core.index;
 
 import dev.ledgerline.core.run.codec.ByteSink;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Upload;
 import java.nio.ByteBuffer;
@@ -42,7 +43,7 @@ final class IndexPieceWriter implements AutoCloseable {
     long endPage() {
         int length = out.size - pageStart;
         long address = WantedPages.address(sizes.size(), offset(), (long) length + Integer.BYTES);
-        out.writeInt(Pieces.checksum(out.bytes, pageStart, length) ^ Pieces.salt(nonce, address));
+        out.writeInt(Crc32c.of(out.bytes, pageStart, length) ^ Pieces.salt(nonce, address));
         if (out.size >= BUFFER_BYTES) {
             flush();
         }

@@ -4,6 +4,7 @@ import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.run.codec.ByteSource;
 import dev.ledgerline.core.run.codec.LittleEndian;
+import dev.ledgerline.core.store.Crc32c;
 import dev.ledgerline.core.store.Span;
 import dev.ledgerline.core.store.Store;
 import java.util.Arrays;
@@ -13,7 +14,6 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +57,6 @@ final class Pieces {
         return headName + "-" + HexFormat.of().toHexDigits(nonce) + "-" + piece;
     }
 
-    static int checksum(byte[] bytes, int start, int length) {
-        CRC32C sum = new CRC32C();
-        sum.update(bytes, start, length);
-        return (int) sum.getValue();
-    }
-
     static int salt(long nonce, long address) {
         return (int) (((nonce + address) * GOLDEN) >>> Integer.SIZE);
     }
@@ -91,7 +85,7 @@ final class Pieces {
 
     boolean isSound(long address, byte[] bytes, int start) {
         int length = WantedPages.lengthOf(address) - Integer.BYTES;
-        return (checksum(bytes, start, length) ^ salt(nonce, address)) == LittleEndian.getInt(bytes, start + length);
+        return (Crc32c.of(bytes, start, length) ^ salt(nonce, address)) == LittleEndian.getInt(bytes, start + length);
     }
 
     String nameOf(int piece) {

@@ -23,9 +23,4 @@ public record AppendReport(
     static AppendReport repeatedAt(long version) {
         return new AppendReport(version, 0, 0, null, Map.of(), true);
     }
-
-    /** The table's columns that one input file or more lacks. */
-    public List<String> absentColumns() {
-        return List.copyOf(filesLacking.keySet());
-    }
 }

@@ -1,8 +1,6 @@
 package dev.ledgerline.rows.duck;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -258,15 +256,6 @@ public final class Engine implements AutoCloseable {
             return columns;
         } catch (SQLException e) {
             throw failure(e);
-        }
-    }
-
-    /** Reads what to_json made. One such value crosses into Java much faster than its parts would. */
-    public static <T> T json(String text, Class<T> type) {
-        try {
-            return Json.mapper().readValue(text, type);
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.ledgerline.core.disk.CacheFile;
 import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.WaitingThreads;
+import dev.ledgerline.core.store.Crc32c;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,17 +59,11 @@ public final class RecentObjects {
             return null;
         }
         byte[] bytes = new byte[place.length];
-        if (place.file.read(place.offset, bytes, 0, bytes.length) && checksumOf(bytes) == place.checksum) {
+        if (place.file.read(place.offset, bytes, 0, bytes.length) && Crc32c.of(bytes) == place.checksum) {
             return bytes;
         }
         places.remove(key, place);
         return null;
-    }
-
-    private static int checksumOf(byte[] bytes) {
-        CRC32C sum = new CRC32C();
-        sum.update(bytes);
-        return (int) sum.getValue();
     }
 
     /** Keeps a copy if the disk has room. Use a small record of your own as the key. */
@@ -81,7 +75,7 @@ public final class RecentObjects {
         long offset = segment.file.append(ByteBuffer.wrap(bytes));
         if (offset >= 0) {
             segment.keys.add(key);
-            places.put(key, new Place(segment.file, offset, bytes.length, checksumOf(bytes)));
+            places.put(key, new Place(segment.file, offset, bytes.length, Crc32c.of(bytes)));
         }
     }
 

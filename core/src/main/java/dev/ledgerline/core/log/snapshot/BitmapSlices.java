@@ -1,10 +1,10 @@
 package dev.ledgerline.core.log.snapshot;
 
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Crc32c;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.ArrayContainer;
 import org.roaringbitmap.BitmapContainer;
@@ -192,9 +192,7 @@ final class BitmapSlices implements SavedRows {
     }
 
     private static int checksum(byte[] bytes, int start) {
-        CRC32C sum = new CRC32C();
-        sum.update(bytes, start, Math.min(SLICE_BYTES, bytes.length - start));
-        return (int) sum.getValue();
+        return Crc32c.of(bytes, start, Math.min(SLICE_BYTES, bytes.length - start));
     }
 
     @Override

@@ -5,12 +5,12 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.github.benmanes.caffeine.cache.Interner;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.store.Crc32c;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +26,8 @@ public final class RunIds {
     private volatile @Nullable Set<RunId> decoded;
 
     private RunIds(byte[] bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
         this.bytes = bytes;
-        this.hash = (int) crc.getValue();
+        this.hash = Crc32c.of(bytes);
     }
 
     public static RunIds of(List<RunRef> runs) {

@@ -33,10 +33,6 @@ public final class Adoption implements Proposal {
         return adoption.fits;
     }
 
-    public static boolean submit(TableLog table, Relayout relayout) {
-        return submit(table, List.of(relayout), state -> true);
-    }
-
     @Override
     public boolean isUpkeep() {
         return true;

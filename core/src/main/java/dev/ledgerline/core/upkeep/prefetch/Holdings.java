@@ -79,15 +79,6 @@ final class Holdings {
         return last.copies < mostCopies(each) && (last.succeeded || last.copies == 0);
     }
 
-    /** Whether every copy that these members should have here has been tried. */
-    boolean isSettled(List<String> living) {
-        return living.equals(members)
-                && wanted.stream().allMatch(each -> {
-                    Attempt last = attempts.get(each);
-                    return last != null && !lacksCopies(each, last);
-                });
-    }
-
     /** Forgets all else. Returns whether that is a change. */
     boolean want(List<Wanted> next) {
         if (next.equals(wanted)) {

@@ -182,11 +182,6 @@ public final class RunKeeper {
         return small.hasCaughtUp() && large.hasCaughtUp();
     }
 
-    /** Whether all that the lanes last wanted has been tried, in as many copies as the present members should have. For any thread. */
-    public boolean isSettled() {
-        return small.isSettled(storage.members()) && large.isSettled(storage.members());
-    }
-
     /** Whether a run's filters, and any share of its paths that this member keeps, have been fetched. For any thread. */
     public boolean isLocal(RunId run) {
         return small.hasEntries(run) || large.hasEntries(run);

@@ -18,14 +18,6 @@ public final class BytesVector extends Vector {
         return data;
     }
 
-    public int[] starts() {
-        return starts;
-    }
-
-    public int[] lengths() {
-        return lengths;
-    }
-
     public int start(int row) {
         return starts[row];
     }

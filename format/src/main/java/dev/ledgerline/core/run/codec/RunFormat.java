@@ -2,9 +2,8 @@ package dev.ledgerline.core.run.codec;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import java.util.zip.CRC32C;
 
-/** The constants of the stored format, and its checksum. */
+/** The constants of the stored format. */
 public final class RunFormat {
     /** From 2 on, parts and manifests have {@code StreamId#SUSPECTS} wherever a row is suspect. From 3 on, parts have tiles. */
     public static final int VERSION = 3;
@@ -39,12 +38,6 @@ public final class RunFormat {
     /** How many groups of {@code groupRows} it takes to hold {@code rows}. */
     public static int groups(int rows, int groupRows) {
         return (int) (((long) rows + groupRows - 1) / groupRows);
-    }
-
-    public static int checksum(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 
     /** Not {@code corrupt}: nothing is damaged, and no one may repair it by falling back to older data. */
