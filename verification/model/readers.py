@@ -186,7 +186,12 @@ class PyIceberg(IeeeReader):
 
     def may_refuse(self, read: Read, error: Exception) -> bool:
         lists_zero = any(term.equates(0) for term in read.where.terms)
-        return super().may_refuse(read, error) or (lists_zero and "apart from the list" in str(error))
+        negated = [term.column.name for term in read.where.terms if term.test in ("<>", "NOT IN")]
+        return (
+            super().may_refuse(read, error)
+            or (lists_zero and "apart from the list" in str(error))
+            or any(f"lacks the column '{name}', so PyIceberg would take a negated" in str(error) for name in negated)
+        )
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         """To Iceberg, null is in no list."""
@@ -293,6 +298,7 @@ class Polars(DeltaRs):
     refusals = {
         **dict.fromkeys(["vectors", "rename", "drop", "null partition"], "(?i)variantShredding|column ?mapping"),
         "iceberg import": "columnMapping",
+        "iceberg append": "SchemaError.*incoming: Int32 != target: Int(8|16)",
         "widen": EXPORT_REFUSALS["widen"] + "|SchemaError.*Decimal",
     }
 

@@ -475,6 +475,7 @@ class Steps:
         row = {column.serial: column.choices()[2] for column in self.table.newest.columns}
         row |= {ID.serial: next(self.ids), PART.serial: PARTITION}
         epoch = {"ledgerline.app": "first", "ledgerline.epoch": "1"}
+        self.table.expect("iceberg append")
         PyIceberg(self.site.url).load(self.table.name).append(to_arrow(self.table.newest.columns, [row]), epoch)
         self._note_rows([*self.table.newest.rows, row])
 
