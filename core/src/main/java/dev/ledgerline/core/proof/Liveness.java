@@ -114,9 +114,11 @@ public final class Liveness {
 
     /** By when whoever has ended the term has long written the next fence. Reads nothing. */
     public Duration fencedWithin(@Nullable Term term) {
-        return term == null || term.tenure() == null
-                ? Fences.WRITTEN_WITHIN
-                : Fences.WRITTEN_WITHIN.plus(tenureOf(term).longestRelease());
+        if (term == null || term.tenure() == null) {
+            return Fences.WRITTEN_WITHIN;
+        }
+        Tenure tenure = tenureOf(term);
+        return tenure.isDamaged() ? Duration.ZERO : Fences.WRITTEN_WITHIN.plus(tenure.longestRelease());
     }
 
     /** Whether this process's reads may rest on witnesses. */

@@ -86,6 +86,11 @@ public final class Tenure {
         return known().hasWitnesses() ? RecentCheck.OUTLASTED_AFTER : Duration.ZERO;
     }
 
+    /** Whether the newest record of either series is damaged, which stops its terms though nobody has set out to. Reads nothing. */
+    public boolean isDamaged() {
+        return first.known() == null || mirror.known() == null;
+    }
+
     /** Whether it is worth beginning a term in. Reads nothing. */
     boolean isOpen() {
         return first.isOpen() && mirror.isOpen();

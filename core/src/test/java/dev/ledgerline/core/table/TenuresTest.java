@@ -15,14 +15,18 @@ import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.tenure.Tenures;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -252,6 +256,21 @@ class TenuresTest {
 
         assertThat(lasts).containsExactly(false);
         heir.append(1);
+        cluster.assertDurable();
+    }
+
+    @Test
+    void aSequencerThatFindsADamagedRecordWaitsForNoSuccessor() {
+        long tenure = Objects.requireNonNull(fenceOf(sequencer).tenure());
+        objects.create(
+                Tenures.FOLDER + HexFormat.of().toHexDigits(tenure) + "/" + Ordinals.descending(0),
+                ByteBuffer.allocate(7));
+        long startNanos = cluster.clock.nanoTime();
+
+        sequencer.append(1);
+
+        assertThat(fenceOf(sequencer).tenure()).isNotEqualTo(tenure);
+        assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(500));
         cluster.assertDurable();
     }
 
