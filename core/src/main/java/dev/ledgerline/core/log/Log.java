@@ -9,6 +9,8 @@ import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -133,6 +135,21 @@ public final class Log {
     /** Decodes the stored bytes of a slot that is in the log, wherever they came from. */
     public Slot open(long number, byte[] bytes) {
         return objects.open(terms.nameOf(number), bytes);
+    }
+
+    /** The stored bytes of the slots from {@code first} on, as far as the local disk has them and they fit. Asks the store nothing. */
+    public List<byte[]> localCopies(long first, long last, long limitBytes) {
+        List<byte[]> found = new ArrayList<>();
+        long leftBytes = limitBytes;
+        for (long slot = first; slot <= last; slot++) {
+            byte[] bytes = objects.copyOf(terms.likelyNameOf(slot));
+            if (bytes == null || bytes.length > leftBytes) {
+                break;
+            }
+            found.add(bytes);
+            leftBytes -= bytes.length;
+        }
+        return found;
     }
 
     /** Reads a slot from the store, whatever this process remembers. Returns null if it is absent. */

@@ -51,8 +51,12 @@ final class SlotObjects {
 
     @Nullable
     Slot readCopy(SlotName name) {
-        byte[] bytes = copies == null ? null : copies.get(new CacheKey(this, name));
+        byte[] bytes = copyOf(name);
         return bytes == null ? null : decode(name, bytes);
+    }
+
+    byte @Nullable [] copyOf(SlotName name) {
+        return copies == null ? null : copies.get(new CacheKey(this, name));
     }
 
     @Nullable

@@ -1,32 +1,24 @@
 package dev.ledgerline.core.sequence;
 
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Slot;
-import dev.ledgerline.core.log.replay.Replay;
 import dev.ledgerline.core.log.state.TableState;
-import dev.ledgerline.core.log.state.Transitions;
 import dev.ledgerline.core.proof.StoreProof;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a table's sequencer for its last confirmed slots, and answers that question for others. Thread-safe. */
 public final class Feed {
-    /** In the place of a word: the sequencer answers, but has had a slot in flight for too long to know where the log ends. */
-    static final long STALLED = -2;
-
-    /** No batch of slots is this short. */
-    private static final byte[] SAYS_STALLED = {0};
-
     /** A little below what a message between coordinators may hold. */
     private static final long MAX_RECENT_BYTES = 4 << 20;
+
+    /** Several seconds of a busy log. Across more slots, a root is the shorter way even on a slow store. */
+    private static final int MOST_SLOTS_BEHIND = 256;
 
     /** Longer than a full collection of a small heap, since a reader that gives up may cost the sequencer its term. */
     private static final Duration PATIENCE = Duration.ofMillis(600);
@@ -83,8 +75,13 @@ public final class Feed {
     }
 
     private static final class Reader extends Combiner.Waiter {
+        final boolean insists;
         Entry.@Nullable Fence asked;
-        long last = -1;
+        LogEnd end = LogEnd.UNKNOWN;
+
+        Reader(boolean insists) {
+            this.insists = insists;
+        }
     }
 
     private Feed(TableLog table, StoreProof proof, Line line, LongSupplier spareBytes) {
@@ -99,12 +96,12 @@ public final class Feed {
     /** Puts a feed in front of the probes of {@code table}. It may keep {@code spareBytes} of slots for followers. */
     public static Feed attach(TableLog table, StoreProof proof, Line line, LongSupplier spareBytes) {
         Feed feed = new Feed(table, proof, line, spareBytes);
-        table.head().askSequencerWith(feed::lastSlot);
+        table.head().askSequencerWith(feed::logEnd);
         return feed;
     }
 
     /**
-     * Tells a follower what comes after its slot, from memory. Returns no bytes unless this process leads in that term,
+     * Tells a follower what comes after its slot, from memory or the local disk. Returns no bytes unless this process leads in that term,
      * on the follower's store.
      */
     public byte[] answer(Question question) {
@@ -116,22 +113,29 @@ public final class Feed {
             return new byte[0];
         } else if (question.isForProof()) {
             return SequencerProof.answer(head, sequencer, question);
-        } else if (!sequencer.knowsEnd()) {
-            // A follower in format 4 may be of 0.4.0.
-            return head.peek().hasTenure() ? SAYS_STALLED.clone() : new byte[0];
         }
         RecentSlots recent = sequencer.recent();
-        recent.keepAtMost(Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong()));
+        long limitBytes = Math.min(MAX_RECENT_BYTES, spareBytes.getAsLong());
+        recent.keepAtMost(limitBytes);
         if (!isRemote()) {
             // A follower may serve a slot in flight, which the others must then not go without.
             head.noteServed(question.after());
         }
-        long last = head.lastSlot();
+        LogEnd end = sequencer.logEnd();
         if (table.log().terms().newest() > sequencer.ordinal()) {
             // That slot may be a later term's, and the follower would take one of this term for it.
             return new byte[0];
         }
-        return new SlotBatch(last, recent.endingAt(last, question.after())).encode();
+        long after = question.after();
+        SlotBatch batch = new SlotBatch(end, end.confirmed(), recent.endingAt(end.confirmed(), after));
+        if (!head.peek().hasTenure()) {
+            // A follower in format 4 may be of 0.4.0.
+            return batch.isPlain() ? batch.encode() : new byte[0];
+        }
+        List<byte[]> oldest = batch.first() > after + 1 && batch.last() - after <= MOST_SLOTS_BEHIND
+                ? table.log().localCopies(after + 1, batch.last(), limitBytes)
+                : List.of();
+        return (oldest.isEmpty() ? batch : new SlotBatch(end, after + oldest.size(), oldest)).encode();
     }
 
     private boolean isFromThisStore(Question question) {
@@ -155,43 +159,59 @@ public final class Feed {
         }
     }
 
-    /** The last slot that the sequencer as of {@code at} had confirmed at some moment during this call, or a negative number. */
-    private long lastSlot(TableState at) {
+    /** The word that the sequencer as of {@code at} gave at some moment during this call. */
+    private LogEnd logEnd(TableState at, boolean insists) {
         Entry.Fence sequencer = Objects.requireNonNull(at.sequencer());
-        if (sequencer.equals(missed)) {
-            return -1;
+        if (sequencer.equals(missed) && !insists) {
+            return LogEnd.UNKNOWN;
         } else if (!sequencer.equals(head.peek().sequencer())) {
             // A probe has run ahead of this process's state, and wants only the number.
             return ask(at);
         }
-        Reader reader = new Reader();
+        Reader reader = new Reader(insists);
         if (!readers.await(reader)) {
             throw LockWaits.tooLong("catching up with the log");
         }
-        return sequencer.equals(reader.asked) ? reader.last : -1;
+        return sequencer.equals(reader.asked) ? reader.end : LogEnd.UNKNOWN;
     }
 
     private void askForAll() {
         List<Reader> waiting = readers.takeAll();
         readers.serve(waiting, Head::failedToRead, () -> {
             TableState known = head.peek();
-            long last = known.sequencer() == null || known.sequencer().equals(missed) ? -1 : ask(known);
+            boolean isAsked = known.sequencer() != null
+                    && (!known.sequencer().equals(missed) || waiting.stream().anyMatch(reader -> reader.insists));
+            LogEnd end = isAsked ? ask(known) : LogEnd.UNKNOWN;
             for (Reader reader : waiting) {
                 reader.asked = known.sequencer();
-                reader.last = last;
+                reader.end = end;
             }
         });
     }
 
-    private long ask(TableState known) {
+    /** Asks again for what one answer could not hold, as long as that brings it nearer to the end that it was first told. */
+    private LogEnd ask(TableState known) {
         Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
-        byte[] answer = answerOf(sequencer, known.slot());
-        long last = answer.length == 0 ? -1 : Arrays.equals(answer, SAYS_STALLED) ? STALLED : follow(sequencer, answer);
+        SlotBatch batch = fetch(sequencer, known.slot());
+        LogEnd end = batch == null ? LogEnd.UNKNOWN : batch.end();
+        while (batch != null && batch.last() < end.confirmed() && head.peek().slot() >= batch.last()) {
+            batch = fetch(sequencer, batch.last());
+        }
         // The first question also proves the store and opens a connection, often in two cold processes.
-        missed = last == -1 && (!isRemote() || sequencer.equals(askedBefore)) ? sequencer : null;
+        missed = !end.isKnown() && (!isRemote() || sequencer.equals(askedBefore)) ? sequencer : null;
         askedBefore = sequencer;
         askedNanos = nanoTime();
-        return last;
+        return end;
+    }
+
+    /** Takes in the slots of one answer. Null if there is none, or it is damaged. */
+    private @Nullable SlotBatch fetch(Entry.Fence sequencer, long after) {
+        try {
+            SlotBatch batch = SlotBatch.decode(answerOf(sequencer, after));
+            return head.takeIn(sequencer, batch.last(), batch.slots()) ? batch : null;
+        } catch (CorruptException e) {
+            return null;
+        }
     }
 
     private boolean isRemote() {
@@ -213,40 +233,5 @@ public final class Feed {
             // A store that takes no write can still be probed.
             return new byte[0];
         }
-    }
-
-    private long follow(Entry.Fence sequencer, byte[] answer) {
-        try {
-            SlotBatch batch = SlotBatch.decode(answer);
-            TableState known = head.peek();
-            // A probe crosses a long gap by a root, and holds up no question meanwhile.
-            boolean isNear = batch.first() - known.slot() <= TailReader.FAR;
-            TableState next = isNear && sequencer.equals(known.sequencer()) ? replay(known, batch) : known;
-            // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
-            if (next.slot() > known.slot() && next.upkeep().cleanup().floorSlot() <= known.slot()) {
-                head.offer(known, next);
-            }
-            return batch.last();
-        } catch (CorruptException e) {
-            return -1;
-        }
-    }
-
-    /**
-     * What the batch lacks comes from the store. That needs no look at the floor: a slot of this term is the true one
-     * even in a gap that cleanup left, since nobody else writes its name.
-     */
-    private TableState replay(TableState known, SlotBatch batch) {
-        Replay replay = new Replay(table.storage(), table.log(), Transitions.trusting(table.storage()), known);
-        Predicate<Slot> step = slot -> known.isSequencedBy(slot.term()) && replay.tryNext(slot);
-        table.log().readFrom(known.slot() + 1, batch.first() - 1, step);
-        long number = batch.first();
-        for (byte[] bytes : batch.slots()) {
-            if (number > known.slot() && !step.test(table.log().open(number, bytes))) {
-                break;
-            }
-            number++;
-        }
-        return replay.state();
     }
 }

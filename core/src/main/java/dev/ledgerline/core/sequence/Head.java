@@ -37,7 +37,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +61,7 @@ public final class Head {
     private final TailReader reader;
     private final HighWatermark watermark;
     private final Combiner<Probe> probes;
+    private final ProbeBackoff backoff;
     private final AtomicReference<TableState> state = new AtomicReference<>(TableState.BLANK);
 
     /** The last slot that this process has confirmed, or knows to be served. A rebuild can leave the state behind it. */
@@ -70,7 +70,7 @@ public final class Head {
     private final AtomicReference<@Nullable Runnable> atNextMove = new AtomicReference<>();
     private final AtomicReference<@Nullable Proof> lastProof = new AtomicReference<>();
     private volatile long movedNanos;
-    private volatile ToLongFunction<TableState> sequencersWord = known -> -1;
+    private volatile LogEnd.Source sequencersWord = (known, insists) -> LogEnd.UNKNOWN;
     private volatile Function<Claim, @Nullable Proving> sequencersProof = claim -> null;
     private volatile Predicate<Entry.Fence> outlasts = term -> false;
 
@@ -104,8 +104,15 @@ public final class Head {
         this.fences = new Fences(log, platform, check, liveness, this::lookNow);
         this.reader = new TailReader(storage, log, history, leadership, check, liveness, setBack);
         this.watermark = new HighWatermark(
-                log, platform, liveness, fences, leadership, this::peek, found -> sequencersWord.applyAsLong(found));
+                log,
+                platform,
+                liveness,
+                fences,
+                leadership,
+                this::peek,
+                (found, insists) -> sequencersWord.ask(found, insists));
         this.probes = new Combiner<>(platform, this::runProbe);
+        this.backoff = new ProbeBackoff(platform, storage.resources().io());
     }
 
     /** A true state of the table, but maybe an old one. No answer may rest on it. */
@@ -183,24 +190,55 @@ public final class Head {
         Proving relayed = leads(known) ? null : sequencersProof.apply(new Claim(term, LogCheck.lastOf(known)));
         Proving proof = relayed;
         try {
-            long last = leads(known) ? ownWord() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
+            long sinceNanos = platform.nanoTime();
+            LogEnd end = Trace.get(Phase.PROOF, () -> endForRead(known, sinceNanos));
             TableState likely = peek();
-            if (last < 0 || likely.slot() < last || !term.equals(likely.sequencer())) {
+            boolean isLacking = likely.slot() < end.needed();
+            if (!end.isKnown()
+                    || likely.slot() < end.confirmed()
+                    || !term.equals(likely.sequencer())
+                    || (isLacking && !backoff.holdsBack(sinceNanos))) {
                 return null;
             }
             Claim claim = new Claim(term, LogCheck.lastOf(likely));
             proof = relayed == null ? beginProof(claim) : relayed;
-            Supplier<T> outcome = outcomeOf(work, likely);
+            Supplier<T> outcome = isLacking ? null : outcomeOf(work, likely);
             if (!awaitProof(proof) && (relayed == null || !awaitProof(beginProof(claim)))) {
                 return null;
             }
-            proven.accept(likely);
-            return outcome;
+            TableState served =
+                    isLacking ? Trace.get(Phase.PROOF, () -> awaitSlot(term, end.needed(), sinceNanos)) : likely;
+            if (served == null) {
+                return null;
+            }
+            proven.accept(served);
+            return outcome == null ? outcomeOf(work, served) : outcome;
         } finally {
             if (proof != null) {
                 proof.cancel();
             }
         }
+    }
+
+    /** On a slow store, a second question costs less than the probe that one late answer would lead to. */
+    private LogEnd endForRead(TableState known, long sinceNanos) {
+        LogEnd end = endAsOf(known, false);
+        return !end.isKnown() && backoff.holdsBack(sinceNanos) ? endAsOf(known, true) : end;
+    }
+
+    /** A state with this overdue slot, once its sequencer has confirmed it. Null if the read is to probe after all. */
+    private @Nullable TableState awaitSlot(Entry.Fence term, long slot, long sinceNanos) {
+        backoff.await(
+                sinceNanos,
+                () -> peek().slot() < slot && term.equals(peek().sequencer()) && liveness.isInForce(term),
+                () -> {
+                    TableState known = peek();
+                    if (term.equals(known.sequencer())) {
+                        endAsOf(known, true);
+                    }
+                });
+        TableState reached = peek();
+        return reached.slot() >= slot && term.equals(reached.sequencer()) && !check.isStopped() ? reached : null;
     }
 
     private Proving beginProof(Claim claim) {
@@ -236,8 +274,8 @@ public final class Head {
         if (!storage.store().isRemote() || !liveness.isInForce(known.sequencer()) || check.isStopped()) {
             return false;
         }
-        long last = leads(known) ? ownWord() : sequencersWord.applyAsLong(known);
-        return last >= 0 && peek().slot() >= last;
+        LogEnd end = endAsOf(known, false);
+        return end.isKnown() && peek().slot() >= end.confirmed();
     }
 
     /** Reads the log unless that has been done. Callers that come during the first reading need no second one. */
@@ -260,13 +298,58 @@ public final class Head {
         if (term == null || term.format() < Envelope.FORMAT_VERSION || liveness.isGone(term)) {
             return null;
         }
-        long last = leads(known) ? lastSlot.get() : Trace.get(Phase.PROOF, () -> sequencersWord.applyAsLong(known));
-        return last < 0 ? null : new TailReader.Word(term, last);
+        LogEnd end = leads(known)
+                ? LogEnd.at(lastSlot.get())
+                : Trace.get(Phase.PROOF, () -> sequencersWord.ask(known, false));
+        return end.isKnown() && !end.isOverdue() ? new TailReader.Word(term, end.confirmed()) : null;
     }
 
-    private long ownWord() {
+    /** The sequencer's word, whose confirmed slots are taken in. Its own state lags too, once a probe or a rebuild has moved it. */
+    private LogEnd endAsOf(TableState known, boolean insists) {
         Sequencer own = leadership.sequencer();
-        return own != null && own.knowsEnd() ? lastSlot.get() : -1;
+        LogEnd end;
+        if (own != null && known.isSequencedBy(own.term())) {
+            end = own.logEnd();
+            takeIn(Objects.requireNonNull(known.sequencer()), own.lastConfirmed(), List.of());
+        } else {
+            end = sequencersWord.ask(known, insists);
+        }
+        backoff.note(end);
+        return end;
+    }
+
+    /**
+     * Takes in the confirmed slots of {@code term} up to {@code last}, of which the stored bytes of the latest are given. The
+     * others come from the cache or the store. That needs no look at the floor: a slot of this term is the true one even in a
+     * gap that cleanup left, since nobody else writes its name.
+     *
+     * @return false if one is damaged
+     */
+    boolean takeIn(Entry.Fence term, long last, List<byte[]> latest) {
+        TableState known = peek();
+        long first = last - latest.size() + 1;
+        // A probe crosses a long gap by a root, and holds up no question meanwhile.
+        if (last <= known.slot() || first - known.slot() > TailReader.FAR || !term.equals(known.sequencer())) {
+            return true;
+        }
+        Replay replay = new Replay(storage, log, Transitions.trusting(storage), known);
+        Predicate<Slot> step = slot -> known.isSequencedBy(slot.term()) && replay.tryNext(slot);
+        try {
+            log.readFrom(known.slot() + 1, first - 1, step);
+            for (long number = Math.max(first, known.slot() + 1); number <= last; number++) {
+                if (!step.test(log.open(number, latest.get((int) (number - first))))) {
+                    break;
+                }
+            }
+        } catch (CorruptException e) {
+            return false;
+        }
+        TableState next = replay.state();
+        // Once cleanup is to pass this process, it starts again from a root, as it would after a probe.
+        if (next.slot() > known.slot() && next.upkeep().cleanup().floorSlot() <= known.slot()) {
+            offer(known, next);
+        }
+        return true;
     }
 
     private static <T> Supplier<T> outcomeOf(Function<TableState, T> work, TableState state) {
@@ -280,8 +363,7 @@ public final class Head {
         }
     }
 
-    /** Has reads ask {@code word}, which catches up with the sequencer and gives its last slot, or else -1. */
-    void askSequencerWith(ToLongFunction<TableState> word) {
+    void askSequencerWith(LogEnd.Source word) {
         sequencersWord = word;
     }
 
@@ -492,7 +574,7 @@ public final class Head {
     private void runProbe() {
         List<Probe> waiting = probes.takeAll();
         probes.serve(waiting, Head::failedToRead, () -> {
-            catchUp(wordFor(waiting));
+            backoff.time(() -> catchUp(wordFor(waiting)));
             TableState found = peek();
             waiting.forEach(probe -> probe.found = found);
         });

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 
 /**
  * Keeps a slot that was found in the store from being served while the next term could still leave it out, or before its
@@ -39,17 +38,14 @@ final class HighWatermark {
     private final Fences fences;
     private final Leadership leadership;
     private final Supplier<TableState> served;
-    private final ToLongFunction<TableState> sequencersWord;
+    private final LogEnd.Source sequencer;
 
     /** A command that reads the store itself may have no right to change it, and answers no coordinator's clients. */
     private volatile boolean isCoordinator = true;
 
     private volatile Predicate<Claim> tell = claim -> false;
 
-    /**
-     * @param served a state that this process may serve
-     * @param sequencersWord the sequencer's last slot, or a negative number
-     */
+    /** @param served a state that this process may serve */
     HighWatermark(
             Log log,
             Platform platform,
@@ -57,14 +53,14 @@ final class HighWatermark {
             Fences fences,
             Leadership leadership,
             Supplier<TableState> served,
-            ToLongFunction<TableState> sequencersWord) {
+            LogEnd.Source sequencer) {
         this.log = log;
         this.platform = platform;
         this.liveness = liveness;
         this.fences = fences;
         this.leadership = leadership;
         this.served = served;
-        this.sequencersWord = sequencersWord;
+        this.sequencer = sequencer;
     }
 
     void serveNoClients() {
@@ -108,29 +104,39 @@ final class HighWatermark {
 
     /**
      * Whether no read that takes the sequencer's word can fall behind {@code found}. A sequencer that answers is waited for,
-     * since it stops doing so once a slot has been in flight for {@link Sequencer#WORD_LASTS}. It is then told of the slot instead.
+     * and costs the store nothing: within {@link Sequencer#WORD_LASTS} the slot is confirmed or overdue. Only one that is
+     * silent when it is asked a last time loses its term.
      */
     private boolean awaitConfirmation(TableState found, Entry.Fence term) {
         if (!term.marked() || leadership.leads(found)) {
             return true;
         }
         List<Long> later = List.of();
-        long quietSinceNanos = platform.nanoTime();
+        long startNanos = platform.nanoTime();
+        long quietSinceNanos = startNanos;
+        boolean isLastChance = false;
         for (int unanswered = 0; !isServable(found); platform.sleep(LOOKS_APART)) {
-            long word = sequencersWord.applyAsLong(found);
-            if (word >= found.slot() || (word == Feed.STALLED && tell.test(new Claim(term, LogCheck.lastOf(found))))) {
+            LogEnd end = sequencer.ask(found, isLastChance);
+            if (end.needed() >= found.slot()
+                    || (end.isOverdue() && tell.test(new Claim(term, LogCheck.lastOf(found))))) {
                 return true;
+            } else if (isLastChance && !end.isKnown()) {
+                return false;
             }
-            unanswered = word < 0 ? unanswered + 1 : 0;
+            isLastChance = false;
+            unanswered = end.isKnown() ? 0 : unanswered + 1;
+            if (end.isKnown() && platform.nanoTime() - startNanos < Sequencer.WORD_LASTS.toNanos()) {
+                continue;
+            }
             List<Long> listed = log.listing().list(found.slot() + 1, 2 * Log.MAX_IN_FLIGHT);
             if (isConfirmedBy(listed, found) || hasMilestone(found) || liveness.hasEnded(term.asTerm())) {
                 return true;
             } else if (!listed.equals(later)) {
                 later = listed;
                 quietSinceNanos = platform.nanoTime();
-            } else if (unanswered > 1
-                    && (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found))) {
-                return false;
+            } else {
+                isLastChance = unanswered > 1
+                        && (platform.nanoTime() - quietSinceNanos >= QUIET.toNanos() || isLongIdle(found));
             }
         }
         return true;

@@ -43,6 +43,7 @@ final class Pipeline {
     private final Runnable endTerm;
     private final Deque<InFlightSlot> flights = new ConcurrentLinkedDeque<>();
     private long lastSent;
+    private long lastOverdue = -1;
     private SlotId confirmed;
     private volatile Milestones.Milestone reached;
     private long usualWriteNanos;
@@ -121,9 +122,14 @@ final class Pipeline {
                 .toList();
     }
 
-    boolean isYoungerThan(Duration period) {
-        InFlightSlot oldest = flights.peek();
-        return oldest == null || platform.nanoTime() - oldest.sentNanos < period.toNanos();
+    /** The last slot that has been found in flight for {@link Sequencer#WORD_LASTS}, or -1. It never falls, whatever the clocks do. */
+    long lastOverdue() {
+        for (InFlightSlot flight : flights) {
+            if (platform.nanoTime() - flight.sentNanos >= Sequencer.WORD_LASTS.toNanos()) {
+                lastOverdue = Math.max(lastOverdue, flight.draft.result().slot());
+            }
+        }
+        return lastOverdue;
     }
 
     /** Needs no lock. */

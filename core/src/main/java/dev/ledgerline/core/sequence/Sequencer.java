@@ -266,9 +266,14 @@ public final class Sequencer {
         return slot <= pipeline.lastSent();
     }
 
-    /** False once a slot has been in flight for so long that a reader who cannot end the term may have served it. */
-    synchronized boolean knowsEnd() {
-        return pipeline.isYoungerThan(WORD_LASTS);
+    synchronized long lastConfirmed() {
+        return pipeline.confirmed().number();
+    }
+
+    synchronized LogEnd logEnd() {
+        long served = head.lastSlot();
+        long overdue = pipeline.lastOverdue();
+        return overdue > lastConfirmed() ? new LogEnd(lastConfirmed(), Math.max(served, overdue)) : LogEnd.at(served);
     }
 
     /** For a read of this term that has arrived, here or at a follower. */
@@ -440,7 +445,6 @@ public final class Sequencer {
 
     /** The state to build on, or null if the slots in flight must land first. */
     private @Nullable TableState base() {
-        TableState known;
         synchronized (this) {
             Ticket next = queue.peek();
             if (ended || !Objects.equals(leadership.sequencer(), this)) {
@@ -449,8 +453,9 @@ public final class Sequencer {
             if (!pipeline.isEmpty()) {
                 return next != null && mayOverlap(next) ? requireOwn(pipeline.tip()) : null;
             }
-            known = head.peek();
         }
+        head.takeIn(fence, lastConfirmed(), List.of());
+        TableState known = head.peek();
         return requireOwn(hasSentNothingAfter(known) ? known : head.probe());
     }
 

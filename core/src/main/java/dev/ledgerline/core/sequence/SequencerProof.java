@@ -63,7 +63,7 @@ public final class SequencerProof {
 
     /** For a follower that is known to be on this store. Its slot is sure to be in the log, though maybe still in flight. */
     static byte[] answer(Head head, Sequencer sequencer, Feed.Question question) {
-        if (sequencer.hasSent(question.after()) && (question.after() > head.lastSlot() || !sequencer.knowsEnd())) {
+        if (sequencer.hasSent(question.after()) && question.after() > head.lastSlot()) {
             head.noteServed(question.after());
             return NOTED.clone();
         }

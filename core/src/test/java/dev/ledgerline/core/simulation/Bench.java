@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 
@@ -39,6 +40,9 @@ final class Bench implements AutoCloseable {
 
     /** That of the coordinators that start from now on. */
     ReadProof proof = ReadProof.STORE;
+
+    /** Whether a question about slots is given up once its patience has run out. */
+    boolean arePeersImpatient;
 
     private final Map<String, Node> nodes = new HashMap<>();
     private final boolean isRemote;
@@ -149,7 +153,18 @@ final class Bench implements AutoCloseable {
 
         @Override
         public byte[] slotsAfter(String peer, String table, Feed.Question question, Duration patience) {
-            return nodes.get(peer).ledger.slotsAfter(table, question);
+            Node asked = nodes.get(peer);
+            if (!arePeersImpatient) {
+                return asked.ledger.slotsAfter(table, question);
+            }
+            AtomicReference<byte[]> answer = new AtomicReference<>(new byte[0]);
+            Semaphore answered = new Semaphore(0);
+            asked.start(() -> {
+                answer.set(asked.ledger.slotsAfter(table, question));
+                answered.release();
+            });
+            acquire(answered, patience);
+            return answer.get();
         }
 
         @Override

@@ -3,13 +3,20 @@ package dev.ledgerline.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
+import dev.ledgerline.core.table.Model.Edit;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +113,112 @@ class CatchUpTest {
 
         assertThat(cluster.isLastTermUnended()).isTrue();
         assertThat(follower.feedPatience).isEqualTo(Duration.ofMillis(600));
+    }
+
+    @Test
+    void slotsThatHaveLeftTheSequencersMemoryComeFromItsDisk() {
+        Cluster.Node leader = cluster.startFarAway("leader");
+        TableFixture.takeOver(leader.table());
+        Cluster.Node follower = cluster.startRemote("follower");
+        follower.version();
+        follower.version();
+        Random random = new Random(1);
+        for (int commit = 0; commit < 240; commit++) {
+            Map<String, Long> adds = new HashMap<>();
+            for (int file = 0; file < 60; file++) {
+                adds.put(new BigInteger(4000, random).toString(36), 1L);
+            }
+            leader.send(new Edit(adds, Set.of()), CommitOptions.NONE);
+        }
+        List<StoreStep> steps = follower.store.recordSteps();
+        AtomicInteger questions = new AtomicInteger();
+        follower.feedLink = delivery -> {
+            questions.incrementAndGet();
+            return delivery.arrive();
+        };
+
+        assertThat(follower.version()).isEqualTo(240);
+
+        assertThat(steps).noneMatch(Kind.LIST.of("")).noneMatch(Kind.READ.of("log/"));
+        assertThat(questions).hasValueBetween(2, 4);
+    }
+
+    @Test
+    void confirmedSlotsComeFromTheSequencerThoughALaterOneIsOverdue() {
+        Cluster.Node follower = following();
+        sequencer.append(5);
+        List<StoreStep> steps = follower.store.recordSteps();
+        sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
+            cluster.clock.advance(Duration.ofSeconds(2));
+            follower.table().log().head().keepUp();
+        });
+
+        sequencer.append(1);
+
+        assertThat(follower.table().log().head().peek().version()).isEqualTo(6);
+        assertThat(steps).isEmpty();
+    }
+
+    @Test
+    void oneLateAnswerDoesNotCostASequencerWithASlowWriteItsTerm() {
+        Cluster.Node follower = following();
+        follower.feedLink = late -> {
+            follower.feedLink = Cluster.Delivery::arrive;
+            return new byte[0];
+        };
+        sequencer.pauseAt(
+                Kind.CREATED.of("log/"), () -> assertThat(follower.version()).isEqualTo(2));
+
+        sequencer.append(1);
+
+        assertKeepsItsTerm();
+    }
+
+    @Test
+    void norDoesItsLackOfPlacesForProofs() {
+        Cluster.Node follower = following();
+        follower.proofLink = refused -> new byte[0];
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
+            cluster.clock.advance(Duration.ofSeconds(2));
+            assertThat(follower.version()).isEqualTo(2);
+        });
+
+        sequencer.append(1);
+
+        assertKeepsItsTerm();
+    }
+
+    @Test
+    void aReadThatHasWaitedInVainForAnOverdueSlotStillFindsIt() {
+        Cluster.Node follower = following();
+        sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
+            cluster.clock.advance(Duration.ofSeconds(2));
+            follower.table().log().head().keepUp();
+        });
+        sequencer.append(1);
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
+            cluster.clock.advance(Duration.ofSeconds(2));
+            assertThat(follower.version()).isEqualTo(3);
+        });
+
+        sequencer.append(1);
+
+        assertKeepsItsTerm();
+    }
+
+    private void assertKeepsItsTerm() {
+        Head head = sequencer.table().log().head();
+        assertThat(head.leads(head.current())).isTrue();
+    }
+
+    /** A follower that has had the word of a sequencer in force. */
+    private Cluster.Node following() {
+        TableFixture.takeOver(sequencer.table());
+        sequencer.append(1);
+        Cluster.Node follower = cluster.startRemote("follower");
+        follower.assertCurrent();
+        follower.assertCurrent();
+        return follower;
     }
 
     private Cluster.Node behindBy(int commits, boolean isRemote) {

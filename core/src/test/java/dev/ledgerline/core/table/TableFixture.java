@@ -121,6 +121,20 @@ public final class TableFixture implements AutoCloseable {
         return table.log();
     }
 
+    /** One round of a coordinator's following in the background. */
+    public static void follow(Table table) {
+        if (!table.maintenance().keepUp()) {
+            table.maintenance().follow();
+        }
+    }
+
+    /** One round of its milestones, audits and watch on the sequencer. */
+    public static void tend(Table table) {
+        table.maintenance().watch();
+        table.maintenance().tendMilestones();
+        table.maintenance().audit(1, true);
+    }
+
     /** Tries to depose the sequencer, however well that is doing. */
     public static void takeOver(Table table) {
         table.router().takeOver(table.log().head().look());

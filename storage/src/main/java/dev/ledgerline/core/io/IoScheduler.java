@@ -72,6 +72,7 @@ public final class IoScheduler {
     private final HedgeBudget sharedHedgeBudget;
     private final ByteBudget byteBudget;
     private final WriteRates slotRates;
+    private final SlowReads slowReads;
     private final Map<Kind, Latencies> ofLog = new EnumMap<>(Kind.class);
     private final Map<Kind, Latencies> ofForeground = new EnumMap<>(Kind.class);
     private final LongAdder calls = new LongAdder();
@@ -91,6 +92,7 @@ public final class IoScheduler {
         this.sharedHedgeBudget = new HedgeBudget(platform, SHARED_HEDGES_PER_SECOND);
         this.byteBudget = new ByteBudget(platform);
         this.slotRates = new WriteRates(platform);
+        this.slowReads = new SlowReads(platform);
         for (Kind kind : Kind.values()) {
             ofLog.put(kind, new Latencies());
             ofForeground.put(kind, new Latencies());
@@ -147,7 +149,7 @@ public final class IoScheduler {
     }
 
     public SharedRead.Wait newWait(SharedRead.Haste haste) {
-        return new SharedRead.Wait(platform, haste);
+        return new SharedRead.Wait(this, platform, haste);
     }
 
     /** Runs a read that the next of its {@link SharedRead} hedges. */
@@ -167,6 +169,11 @@ public final class IoScheduler {
             hedges.increment();
         }
         return isAffordable;
+    }
+
+    /** How long a log's small read takes just now, or zero unless the store is slow. Takes no lock. */
+    public long slowReadNanos() {
+        return slowReads.nanos();
     }
 
     Latencies logReads() {
@@ -259,6 +266,7 @@ public final class IoScheduler {
         private final Supplier<T> call;
         private final Latencies latencies;
         private final boolean isSlot;
+        private final boolean isLogRead;
         private final boolean wantsTwin;
 
         /** On a warm disk these are few, and each is what some request waits for longest. */
@@ -276,6 +284,7 @@ public final class IoScheduler {
             this.bytes = bytes;
             this.call = call;
             this.isSlot = kind != Kind.READ && kind != Kind.LIST;
+            this.isLogRead = kind == Kind.READ && ioClass == IoClass.LOG && bytes <= SMALL_BYTES;
             this.isAwaitedRead = kind == Kind.READ && ioClass == IoClass.FOREGROUND;
             this.budget = ioClass == IoClass.BULK ? bulkHedgeBudget : isSlot ? slotHedgeBudget : hedgeBudget;
             this.latencies = Objects.requireNonNull((ioClass == IoClass.LOG ? ofLog : ofForeground).get(kind));
@@ -370,6 +379,9 @@ public final class IoScheduler {
             budget.earn();
             if (wantsTwin) {
                 twinBudget.earn();
+            }
+            if (isLogRead) {
+                slowReads.add(nanos);
             }
             boolean slowly = (bytes <= SMALL_BYTES || ioClass != IoClass.LOG) && latencies.add(nanos);
             if (ioClass == IoClass.LOG) {

@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * A small question with a yes or no answer, which many requests ask. Its reads overlap, and each serves all who asked
  * before it began. So the next request's read is this one's hedge, and their number does not grow with the load.
- * The {@link IoScheduler} adds no hedge of its own. Thread-safe.
+ * The {@link IoScheduler} adds no hedge of its own. While the store is slow they hardly overlap, and are waited for longer,
+ * since more requests would only make it slower. Thread-safe.
  *
  * @param <S> what the question is about
  */
@@ -35,6 +37,12 @@ public final class SharedRead<S> {
     private static final long LEAST_SCARCE_SPACING_NANOS = 30_000_000;
     private static final long LEAST_SCARCE_HEDGE_NANOS = 75_000_000;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** A waiter may need the rest of one slow read, and the whole of the next. */
+    private static final int SLOW_READS_AWAITED = 4;
+
+    /** Nothing wakes a waiter when the read before its own ends, or the store is quick again. */
+    private static final long LONGEST_SLOW_SLEEP_NANOS = 50_000_000;
 
     /** How far apart a waiter begins reads, as a share of the median time of one. The journal has the choice: one-proof.md. */
     public enum Haste {
@@ -78,6 +86,7 @@ public final class SharedRead<S> {
 
     /** One request's wait for a yes to each of its questions. For one thread. */
     public static final class Wait {
+        private final IoScheduler io;
         private final Platform platform;
         private final Haste haste;
         private final List<SharedRead<?>.Asker> asked = new ArrayList<>();
@@ -90,7 +99,8 @@ public final class SharedRead<S> {
 
         private BooleanSupplier condition = () -> true;
 
-        Wait(Platform platform, Haste haste) {
+        Wait(IoScheduler io, Platform platform, Haste haste) {
+            this.io = io;
             this.platform = platform;
             this.haste = haste;
         }
@@ -111,14 +121,14 @@ public final class SharedRead<S> {
 
         /** Whether each question got a yes. False if the store does not tell. */
         public boolean await() {
-            readWhile(this::isOpen, asked, PATIENCE);
+            readWhile(this::isOpen, asked, this::patienceNanos);
             cancel();
             return holds();
         }
 
         /** Whether this wait or another does. That begins if this one fails, or lasts longer than its {@code headStart}. */
         public boolean awaitOr(Duration headStart, Supplier<Wait> fallback) {
-            readWhile(this::isOpen, asked, headStart);
+            readWhile(this::isOpen, asked, headStart::toNanos);
             if (holds()) {
                 return true;
             }
@@ -127,18 +137,31 @@ public final class SharedRead<S> {
             readWhile(
                     () -> other.isOpen() && !holds(),
                     Stream.concat(asked.stream(), other.asked.stream()).toList(),
-                    PATIENCE);
+                    other::patienceNanos);
             cancel();
             other.cancel();
             return holds() || other.holds();
         }
 
-        private void readWhile(BooleanSupplier isUndecided, List<SharedRead<?>.Asker> askers, Duration patience) {
-            long deadline = platform.nanoTime() + patience.toNanos();
-            while (isUndecided.getAsBoolean()
-                    && platform.nanoTime() - deadline < 0
-                    && !Thread.currentThread().isInterrupted()) {
-                long leftNanos = deadline - platform.nanoTime();
+        private long patienceNanos() {
+            return Math.max(PATIENCE.toNanos(), SLOW_READS_AWAITED * slowNanos());
+        }
+
+        private long slowNanos() {
+            return haste == Haste.RELAYED ? 0 : io.slowReadNanos();
+        }
+
+        private void readWhile(BooleanSupplier isUndecided, List<SharedRead<?>.Asker> askers, LongSupplier patience) {
+            long startNanos = platform.nanoTime();
+            long patienceNanos = 0;
+            while (isUndecided.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+                patienceNanos = Math.max(patienceNanos, patience.getAsLong());
+                long leftNanos = startNanos + patienceNanos - platform.nanoTime();
+                if (leftNanos <= 0) {
+                    return;
+                } else if (slowNanos() > 0) {
+                    leftNanos = Math.min(leftNanos, LONGEST_SLOW_SLEEP_NANOS);
+                }
                 for (SharedRead<?>.Asker asker : askers) {
                     leftNanos = Math.min(leftNanos, asker.readIfDue());
                 }
@@ -197,7 +220,7 @@ public final class SharedRead<S> {
                     isSeldom = sinceNanos > SELDOM_NANOS;
                     owner.hasSeldomRead |= isSeldom;
                 } else {
-                    long spacingNanos = hasRead ? hedgeNanos(owner) : firstNanos(owner.haste);
+                    long spacingNanos = hasRead ? hedgeNanos(owner) : firstNanos(owner);
                     if (sinceNanos < spacingNanos) {
                         return spacingNanos - sinceNanos;
                     } else if (inFlight >= MOST_IN_FLIGHT || (hasRead && !io.tryHedgeSharedRead())) {
@@ -224,7 +247,12 @@ public final class SharedRead<S> {
         return asker;
     }
 
-    private long firstNanos(Haste haste) {
+    private long firstNanos(Wait wait) {
+        Haste haste = wait.haste;
+        long slowNanos = wait.slowNanos();
+        if (slowNanos > 0) {
+            return haste == Haste.URGENT ? (long) (slowNanos * haste.first) : slowNanos;
+        }
         long medianNanos = io.logReads().medianNanos();
         return io.isScarce() && haste != Haste.URGENT && haste != Haste.RELAYED
                 ? Math.max(LEAST_SCARCE_SPACING_NANOS, medianNanos)
@@ -237,6 +265,8 @@ public final class SharedRead<S> {
         Latencies reads = io.logReads();
         if (haste == Haste.RELAYED) {
             return PATIENCE.toNanos();
+        } else if (wait.slowNanos() > 0) {
+            return 2 * wait.slowNanos();
         } else if (io.isScarce()) {
             return Math.max(LEAST_SCARCE_HEDGE_NANOS, reads.lateNanos());
         }
