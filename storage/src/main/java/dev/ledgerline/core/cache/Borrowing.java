@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * asked of the next. For one thread, and one use.
  */
 final class Borrowing {
-    /** Several round trips between machines, and well under one to the store. */
-    private static final Duration HEDGE_AFTER = Duration.ofMillis(12);
-
     /** Longer than a collection, and about what the slowest of a few requests to the store would take. */
     private static final Duration PATIENCE = Duration.ofMillis(100);
 
@@ -44,6 +41,10 @@ final class Borrowing {
             this.object = object;
             this.item = item;
         }
+
+        private boolean canAskNext() {
+            return found == null && !lendersLeft.isEmpty();
+        }
     }
 
     private final class Call {
@@ -53,14 +54,15 @@ final class Borrowing {
         int bytes;
         byte[] request = {};
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        boolean isHedged;
+        long dueAfterNanos = hedgeNanos;
+        boolean isPassedOver;
 
         Call(String address) {
             this.address = address;
         }
 
         long dueNanos() {
-            return sentNanos + (isHedged ? patienceNanos : hedgeNanos);
+            return sentNanos + dueAfterNanos;
         }
     }
 
@@ -69,6 +71,7 @@ final class Borrowing {
     private final RangeRequest.Kind kind;
     private final List<Want> wants;
     private final boolean isUrgent;
+    private final long roundBytes;
     private final long hedgeNanos;
     private final long patienceNanos;
     private final List<Call> awaited = new ArrayList<>();
@@ -81,10 +84,13 @@ final class Borrowing {
         this.kind = kind;
         this.wants = wants;
         this.isUrgent = kind == RangeRequest.Kind.LOCAL && !IoClass.current().isBackground();
-        long transferNanos = NANOS_PER_BYTE
-                * wants.stream().mapToLong(want -> want.item.mostLength()).sum();
-        this.hedgeNanos = transferNanos + (isUrgent ? HEDGE_AFTER : LONG_PATIENCE.dividedBy(2)).toNanos();
+        this.roundBytes =
+                wants.stream().mapToLong(want -> want.item.mostLength()).sum();
+        long transferNanos = NANOS_PER_BYTE * roundBytes;
         this.patienceNanos = transferNanos + (isUrgent ? PATIENCE : LONG_PATIENCE).toNanos();
+        this.hedgeNanos = isUrgent
+                ? Math.min(cache.hedging.delayNanos(roundBytes), patienceNanos / 2)
+                : transferNanos + LONG_PATIENCE.toNanos() / 2;
     }
 
     void run() {
@@ -113,7 +119,7 @@ final class Borrowing {
     private void askNext(List<Want> some) {
         Map<String, Call> calls = new TreeMap<>();
         for (Want want : some) {
-            if (want.found == null && !want.lendersLeft.isEmpty()) {
+            if (want.canAskNext()) {
                 String address = want.lendersLeft.remove(0);
                 Call call = calls.computeIfAbsent(address, Call::new);
                 if (call.bytes + want.item.mostLength() > RangeRequest.MOST_BYTES
@@ -135,7 +141,12 @@ final class Borrowing {
                 .encode();
         call.reply = cache.owners().ask(call.address, call.request, isUrgent).exceptionally(failure -> new byte[0]);
         awaited.add(call);
-        var unused = call.reply.thenRun(() -> {
+        int leastBytes =
+                call.wants.stream().mapToInt(want -> want.item.length()).sum();
+        var unused = call.reply.thenAccept(reply -> {
+            if (isUrgent && reply.length > leastBytes) {
+                cache.hedging.answered(roundBytes, platform.nanoTime() - call.sentNanos);
+            }
             ended.add(call);
             endings.release();
         });
@@ -156,20 +167,30 @@ final class Borrowing {
         if (platform.nanoTime() - call.dueNanos() < 0) {
             return;
         }
-        if (call.isHedged) {
+        boolean isGivenUp = call.dueAfterNanos == patienceNanos;
+        if (isGivenUp) {
             awaited.remove(call);
-        } else {
+        }
+        if (!call.isPassedOver && (isGivenUp || !isUrgent || tryPayForHedge(call))) {
+            call.isPassedOver = true;
             askNext(call.wants);
         }
+        call.dueAfterNanos = call.isPassedOver ? patienceNanos : Math.min(patienceNanos, 2 * call.dueAfterNanos);
         if (isUrgent) {
-            cache.noteLate(call.address, call.isHedged, call.reply);
+            cache.noteLate(call.address, isGivenUp, call.reply);
             var unused = call.reply.thenAccept(reply -> {
                 if (cache.owners().isCold(call.address) && lacksAll(call.request, reply)) {
                     cache.spare(call.address);
                 }
             });
         }
-        call.isHedged = true;
+    }
+
+    private boolean tryPayForHedge(Call call) {
+        boolean isPaid =
+                call.wants.stream().anyMatch(Want::canAskNext) && cache.hedging.tryPay(call.dueAfterNanos > hedgeNanos && IoClass.current() != IoClass.BULK);
+        cache.hedges.add(isPaid ? 1 : 0);
+        return isPaid;
     }
 
     private static boolean lacksAll(byte[] request, byte[] reply) {

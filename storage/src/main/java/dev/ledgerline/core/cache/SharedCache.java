@@ -48,13 +48,14 @@ public final class SharedCache {
 
     final LongAdder fetchedBytes = new LongAdder();
     final LongAdder lentBytes = new LongAdder();
+    final LongAdder hedges = new LongAdder();
+    final LoanHedging hedging;
 
     private final Platform platform;
     private final Semaphore waves;
     private final AtomicLong fillsBookedUntilNanos;
     private final LongAdder borrowedBytes = new LongAdder();
     private final LongAdder missedRanges = new LongAdder();
-    private final LongAdder hedges = new LongAdder();
 
     // Members with a call that is overdue. They are asked last, or not at all, until it ends.
     private final Set<String> slow = ConcurrentHashMap.newKeySet();
@@ -70,6 +71,7 @@ public final class SharedCache {
 
     SharedCache(Resources resources) {
         this.platform = resources.platform();
+        this.hedging = new LoanHedging(platform);
         this.waves = new Semaphore((int) Math.max(2, resources.cache().capacityBytes() / 12 / WAVE_BYTES));
         this.fillsBookedUntilNanos = new AtomicLong(platform.nanoTime());
     }
@@ -147,7 +149,6 @@ public final class SharedCache {
 
     void noteLate(String address, boolean isGivenUp, CompletableFuture<?> call) {
         Set<String> late = isGivenUp ? silent : slow;
-        hedges.add(isGivenUp ? 0 : 1);
         if (late.add(address)) {
             var unused = call.thenRun(() -> late.remove(address));
         }

@@ -3,10 +3,10 @@ package dev.ledgerline.core.io;
 import dev.ledgerline.core.runtime.Platform;
 
 /**
- * How many calls may be sent twice: a share of those that the store has answered, and a few each second in which it
- * answers any. A store that stops answering earns none, so hedges cannot feed an overload. Thread-safe.
+ * How many calls may be sent twice: a share of those that were answered, and a few each second in which
+ * any is. A store or member that stops answering earns none, so hedges cannot feed an overload. Thread-safe.
  */
-final class HedgeBudget {
+public final class HedgeBudget {
     static final double PER_ANSWER = 0.05;
 
     static final int MOST_SAVED = 40;
@@ -18,13 +18,13 @@ final class HedgeBudget {
     private double saved = MOST_SAVED;
     private long answeredNanos;
 
-    HedgeBudget(Platform platform, int perSecond) {
+    public HedgeBudget(Platform platform, int perSecond) {
         this.perSecond = perSecond;
         this.platform = platform;
         this.answeredNanos = platform.nanoTime();
     }
 
-    synchronized void earn() {
+    public synchronized void earn() {
         long now = platform.nanoTime();
         double seconds = Math.min(LONGEST_PAID_GAP_SECONDS, (now - answeredNanos) / 1e9);
         answeredNanos = now;
@@ -32,11 +32,11 @@ final class HedgeBudget {
     }
 
     /** For a copy that is sent before its call is late. It leaves half of the savings to those that are. */
-    synchronized boolean trySpendSpare() {
+    public synchronized boolean trySpendSpare() {
         return saved > MOST_SAVED / 2.0 && trySpend();
     }
 
-    synchronized boolean trySpend() {
+    public synchronized boolean trySpend() {
         boolean affordable = saved >= 1;
         saved -= affordable ? 1 : 0;
         return affordable;

@@ -4,22 +4,21 @@ import java.time.Duration;
 import java.util.Arrays;
 
 /** How long one kind of small call has lately taken. Thread-safe. */
-final class Latencies {
+public final class Latencies {
     /** This many calls in a row are judged together. */
     static final int GROUP = 9;
 
     private static final int REMEMBERED = 16 * GROUP;
 
-    /** Assumed until the first group is in. */
-    private static final long FIRST_GUESS_NANOS = Duration.ofMillis(100).toNanos();
+    private static final Duration FIRST_GUESS_FOR_STORE = Duration.ofMillis(100);
 
     /** Differences below this are a busy processor's as much as the store's. */
     private static final long NOISE_NANOS = Duration.ofMillis(3).toNanos();
 
     private final long[] nanos = new long[REMEMBERED];
     private long count;
-    private long medianNanos = FIRST_GUESS_NANOS;
-    private long p95Nanos = FIRST_GUESS_NANOS;
+    private long medianNanos;
+    private long p95Nanos;
 
     /**
      * Follows the median down quickly and up slowly, so that an overload does not soon become usual. Following each group's
@@ -27,8 +26,18 @@ final class Latencies {
      */
     private long usualNanos;
 
+    Latencies() {
+        this(FIRST_GUESS_FOR_STORE);
+    }
+
+    /** @param firstGuess assumed until the first group is in */
+    public Latencies(Duration firstGuess) {
+        this.medianNanos = firstGuess.toNanos();
+        this.p95Nanos = medianNanos;
+    }
+
     /** Returns whether this call ends a group that was much slower than usual. */
-    synchronized boolean add(long tookNanos) {
+    public synchronized boolean add(long tookNanos) {
         int next = (int) (count++ % REMEMBERED);
         nanos[next] = tookNanos;
         if (count % GROUP != 0) {
@@ -59,7 +68,7 @@ final class Latencies {
     }
 
     /** From when a call is in the slower half by a margin. On a store without a tail, hardly any is. */
-    synchronized long slowNanos() {
+    public synchronized long slowNanos() {
         return medianNanos * 5 / 4 + NOISE_NANOS;
     }
 

@@ -141,6 +141,37 @@ class SharedCacheTest {
     }
 
     @Test
+    void theSecondOwnerIsAskedAsSoonAsLendersUsuallyHaveAnswered() {
+        List<Node> nodes = startFilled(5, AMPLE, 2);
+        Node reader = nodes.get(0);
+        IntStream.range(0, OBJECTS).forEach(reader::assertReads);
+        nodes.get(1).replies = Harm.FROZEN::apply;
+        long startNanos = clock.nanoTime();
+
+        IntStream.range(0, OBJECTS).forEach(i -> reader.readByte(i, 1_000));
+        assertThat(Duration.ofNanos(clock.nanoTime() - startNanos))
+                .isBetween(Duration.ofMillis(1), Duration.ofMillis(5));
+    }
+
+    @Test
+    void whenAllLendersAreLateFewRequestsAreSentTwice() {
+        List<Node> nodes = startFilled(5, AMPLE, 2);
+        Node reader = nodes.get(0);
+        List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
+        nodes.forEach(node -> node.replies = answer -> {
+            unanswered.add(new CompletableFuture<>());
+            return unanswered.get(unanswered.size() - 1);
+        });
+
+        for (int i = 0; i < OBJECTS; i++) {
+            reader.assertReads(i);
+            unanswered.forEach(reply -> reply.complete(new byte[0]));
+        }
+        assertThat(unanswered).hasSizeGreaterThan(OBJECTS);
+        assertThat(reader.cache.sharing().traffic().hedges()).isBetween(1L, 40L);
+    }
+
+    @Test
     void aNewMemberFillsFromItsPeersAndNothingElseMoves() {
         List<Node> old = startFilled(4, AMPLE, 1);
         long fetched = old.stream().mapToLong(Node::fetched).sum();
@@ -416,6 +447,10 @@ class SharedCacheTest {
 
         byte[] read(int number) {
             return SharedCacheTest.read(object(number));
+        }
+
+        void readByte(int number, int offset) {
+            object(number).read(offset, new byte[1], 0, 1);
         }
 
         void assertReads(int number) {
