@@ -89,6 +89,11 @@ record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) imp
                         members.each(member -> member.isAlive() ? 1 : 0)),
                 gauge("member_ready", "1 if it wants traffic.", members.each(member -> member.isReady() ? 1 : 0)),
                 gauge(
+                        "member_reply_microseconds",
+                        "What it has lately taken to answer this coordinator, on average.",
+                        members.each(
+                                member -> ledger.members().replyTimeOf(member).toNanos() / 1_000)),
+                gauge(
                         "member_share_bytes",
                         "What its local disk must hold, without extra copies.",
                         members.each(member -> member.report().disk().shareBytes())));
@@ -101,7 +106,10 @@ record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) imp
                 counter("borrowed_bytes", "Read from other members' disks.", only(traffic.borrowedBytes())),
                 counter("lent_bytes", "Sent to other members from this disk.", only(traffic.lentBytes())),
                 counter("borrow_misses", "Ranges that no other member supplied.", only(traffic.missedRanges())),
-                counter("borrow_hedges", "Late requests to other members.", only(traffic.hedges())));
+                counter(
+                        "borrow_hedges",
+                        "Late requests to other members that were also sent to the next.",
+                        only(traffic.hedges())));
     }
 
     private List<MetricSnapshot> lanes() {

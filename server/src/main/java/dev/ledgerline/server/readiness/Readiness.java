@@ -29,7 +29,7 @@ public final class Readiness implements AutoCloseable {
     enum State {
         WARMING,
         READY,
-        /** Ready, but any other would serve better. */
+        /** Ready, but any other would serve better: it mostly stands still, or the others find it slow. */
         STALLING,
         STOPPING
     }
@@ -69,7 +69,7 @@ public final class Readiness implements AutoCloseable {
                         && (!hasMetPeers || !warmPeers().isEmpty()))) {
             return;
         }
-        enter(stalls.areConstant() ? State.STALLING : State.READY);
+        enter(stalls.areConstant() || members.isFoundSlow() ? State.STALLING : State.READY);
         if (!isWarm && System.nanoTime() - startNanos > WARMED_BY_USE_AFTER.toNanos()) {
             becomeWarm();
         }
@@ -86,6 +86,11 @@ public final class Readiness implements AutoCloseable {
 
     private void enter(State next) {
         if (state != next) {
+            if (next == State.STALLING) {
+                LOG.info("This coordinator is slow, and asks clients and members to prefer the others");
+            } else if (state == State.STALLING && next == State.READY) {
+                LOG.info("This coordinator is no longer slow");
+            }
             state = next;
             members.setReady(next == State.READY);
             preparer.interrupt();

@@ -78,6 +78,7 @@ public final class Members {
     private final long id;
     private final Supplier<String> address;
     private final Line line;
+    private final ReplyTimes replyTimes;
 
     /** Kept when their entries vanish, as in a store that is set back. */
     private final Map<Long, Other> others = new ConcurrentSkipListMap<>();
@@ -90,6 +91,7 @@ public final class Members {
     private volatile boolean isListed;
     private volatile boolean isReady = true;
     private volatile boolean isWarm;
+    private volatile List<Long> slow = List.of();
     private volatile DiskUse diskUse = DiskUse.NONE;
     private volatile Supplier<DiskUse> diskGauge = () -> DiskUse.NONE;
     private volatile @Nullable List<Member> all;
@@ -101,6 +103,7 @@ public final class Members {
         this.id = platform.randomLong();
         this.address = address;
         this.line = line;
+        this.replyTimes = new ReplyTimes(platform);
     }
 
     public long id() {
@@ -108,7 +111,7 @@ public final class Members {
     }
 
     public Member self() {
-        return new Member(id, address.get(), true, new Report(isReady, isWarm, diskUse));
+        return new Member(id, address.get(), true, new Report(isReady, isWarm, diskUse, slow));
     }
 
     /** The others learn it with their next greeting. */
@@ -124,6 +127,30 @@ public final class Members {
     public synchronized void setWarm() {
         isWarm = true;
         all = null;
+    }
+
+    /** Whether most of the others get their answers much later from this process than from the rest. No I/O. */
+    public boolean isFoundSlow() {
+        List<Member> alive = alive();
+        return 2
+                        * alive.stream()
+                                .filter(member -> member.report().findsSlow(id))
+                                .count()
+                >= alive.size();
+    }
+
+    /** The mean of what that member has lately taken to answer greetings, and loans that requests waited for. */
+    public Duration replyTimeOf(Member member) {
+        return Duration.ofNanos(replyTimes.meanNanos(member.id()));
+    }
+
+    /** Makes a call that any member should answer at once, and notes how long this one takes. Every newcomer is slow. */
+    <T> CompletableFuture<T> timed(long member, @Nullable Report its, Supplier<CompletableFuture<T>> call) {
+        long sentNanos = platform.nanoTime();
+        CompletableFuture<T> reply = call.get();
+        return its == null || !its.isWarm()
+                ? reply
+                : reply.whenComplete((answer, failure) -> replyTimes.add(member, platform.nanoTime() - sentNanos));
     }
 
     /** Whether the store has been asked for the others, and each has been greeted once. */
@@ -232,11 +259,16 @@ public final class Members {
     public void greet() {
         for (Other other : others.values()) {
             if (beginGreeting(other)) {
-                var unused = line.greet(other.listed.address, other.listed.id, id)
+                Listed listed = other.listed;
+                var unused = timed(listed.id, reportOf(other), () -> line.greet(listed.address, listed.id, id))
                         .exceptionally(failure -> Optional.empty())
                         .thenAccept(report -> endGreeting(other, report.orElse(null)));
             }
         }
+    }
+
+    private synchronized @Nullable Report reportOf(Other other) {
+        return other.report;
     }
 
     private synchronized boolean beginGreeting(Other other) {
@@ -262,7 +294,7 @@ public final class Members {
         all = null;
     }
 
-    /** For background work: keeps this process listed, finds others, and strikes off those that are long silent. */
+    /** For background work: renews this process's report, keeps it listed, finds others, and strikes off those that are long silent. */
     public void tend() {
         note(diskGauge.get());
         Long listed = listedNanos;
@@ -290,6 +322,8 @@ public final class Members {
     /** A greeting must not wait for the disk's lock. */
     private synchronized void note(DiskUse measured) {
         diskUse = measured;
+        slow = replyTimes.slowAmong(
+                alive().stream().map(Member::id).filter(other -> other != id).toList());
         all = null;
     }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Places a remote store's objects on the living members, and carries their requests for each other's bytes. Thread-safe. */
 public final class Shares implements Owners {
@@ -80,17 +81,21 @@ public final class Shares implements Owners {
                 .count();
     }
 
-    /** A member that is not ready may still be filling its share from those who had it before. */
+    /**
+     * Those that are not ready come last. A newcomer may still be filling its share from those who had it before, so it
+     * takes no other's place. A slow member has its share.
+     */
     @Override
     public List<String> lendersOf(int key) {
         List<String> lenders = new ArrayList<>();
         int ready = 0;
+        int holders = 0;
         for (Seat seat : order(key)) {
             Member member = seat.member;
-            if (member.id() != members.id() && member.isReady() && ready < LENDERS) {
-                lenders.add(ready++, member.address());
-            } else if (member.id() != members.id() && lenders.size() < LENDERS) {
-                lenders.add(member.address());
+            boolean isHolder = member.isReady() || member.report().isWarm();
+            if (member.id() != members.id() && (isHolder ? holders : lenders.size()) < LENDERS) {
+                lenders.add(member.isReady() ? ready++ : lenders.size(), member.address());
+                holders += isHolder ? 1 : 0;
             }
         }
         return lenders;
@@ -108,8 +113,14 @@ public final class Shares implements Owners {
         return members.all().stream()
                 .filter(member -> member.address().equals(address))
                 .findFirst()
-                .map(member -> line.borrow(address, member.id(), members.id(), request, isUrgent))
+                .map(member -> ask(member, request, isUrgent))
                 .orElseGet(() -> CompletableFuture.completedFuture(new byte[0]));
+    }
+
+    private CompletableFuture<byte[]> ask(Member lender, byte[] request, boolean isUrgent) {
+        Supplier<CompletableFuture<byte[]>> loan =
+                () -> line.borrow(lender.address(), lender.id(), members.id(), request, isUrgent);
+        return isUrgent ? members.timed(lender.id(), lender.report(), loan) : loan.get();
     }
 
     private List<Seat> order(int key) {

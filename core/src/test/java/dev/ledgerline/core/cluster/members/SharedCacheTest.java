@@ -172,6 +172,22 @@ class SharedCacheTest {
     }
 
     @Test
+    void aSlowOwnerIsAskedRightAfterTheNextAndOnlyIfThatLacksTheObject() {
+        List<Node> nodes = startFilled(8, AMPLE, 2);
+        Node slow = nodes.get(1);
+        nodes.forEach(node -> node.members.setWarm());
+        slow.members.setReady(false);
+        greet();
+
+        assertThat(IntStream.range(0, OBJECTS).map(i -> (FOLDER + "/runs/" + i).hashCode()))
+                .filteredOn(key -> slow.shares.rankOf(key) == 0)
+                .isNotEmpty()
+                .allSatisfy(key -> assertThat(nodes.get(0).shares.lendersOf(key))
+                        .hasSize(2)
+                        .endsWith("m1"));
+    }
+
+    @Test
     void aNewMemberFillsFromItsPeersAndNothingElseMoves() {
         List<Node> old = startFilled(4, AMPLE, 1);
         long fetched = old.stream().mapToLong(Node::fetched).sum();
