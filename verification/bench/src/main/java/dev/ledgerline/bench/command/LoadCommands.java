@@ -40,7 +40,7 @@ final class LoadCommands {
                 names = "--fault",
                 paramLabel = "HARM:WHOM@SECOND[-SECOND]",
                 description =
-                        "kill, freeze, cut-off, mute, deafen, slow, restart or join; the sequencer, a follower or all; as in kill:sequencer@165. Or silence:store or throttle:store. Repeatable.")
+                        "kill, freeze, cut-off, mute, deafen, slow, starve, restart or join; the sequencer, a follower or all; as in kill:sequencer@165. Or silence:store or throttle:store. Repeatable.")
         private List<String> faults = new ArrayList<>();
 
         @Option(

@@ -88,7 +88,8 @@ public final class Cluster implements AutoCloseable {
             case KILL -> coordinator(index).kill();
             case FREEZE -> coordinator(index).signal("STOP");
             case CUT_OFF, MUTE, DEAFEN -> network.cutOff(index, harm);
-            case SLOW -> coordinator(index).throttle();
+            case SLOW -> coordinator(index).throttle(45, 4);
+            case STARVE -> coordinator(index).throttle(20, 9);
             case RESTART -> coordinator(index).restart();
             case JOIN -> start(index);
             case SILENCE, THROTTLE -> workspace.relayedStore().orElseThrow().setHarm(harm, true);
@@ -98,7 +99,7 @@ public final class Cluster implements AutoCloseable {
     void heal(int index, Fault.Harm harm) {
         switch (harm) {
             case KILL -> coordinator(index).restartEmpty();
-            case FREEZE, SLOW -> coordinator(index).resume();
+            case FREEZE, SLOW, STARVE -> coordinator(index).resume();
             case CUT_OFF, MUTE, DEAFEN -> network.reconnect(index);
             case SILENCE, THROTTLE -> workspace.relayedStore().orElseThrow().setHarm(harm, false);
             case RESTART, JOIN -> throw new IllegalArgumentException(harm + " does not last.");

@@ -92,9 +92,10 @@ final class CoordinatorProcess {
         earlierCpuTime = used;
     }
 
-    /** Lets it run for about 5 ms in 50, as a quota of processor time would. */
-    void throttle() {
-        String loop = "while kill -STOP $0; do sleep 0.045; kill -CONT $0; sleep 0.004; done";
+    /** Stops it and lets it run in turn, as a quota of processor time would. Each takes about a millisecond longer. */
+    void throttle(int stoppedMillis, int runningMillis) {
+        String loop = "while kill -STOP $0; do sleep " + stoppedMillis / 1e3 + "; kill -CONT $0; sleep "
+                + runningMillis / 1e3 + "; done";
         throttler = workspace.start(new ProcessBuilder("sh", "-c", loop, Long.toString(process.pid())));
     }
 

@@ -27,6 +27,8 @@ public record Fault(
         DEAFEN,
         /** It runs for a tenth of the time. */
         SLOW,
+        /** It runs for a third of the time, in slices too short for it to notice, as on a crowded host. */
+        STARVE,
         /** SIGTERM, and a new start on its disk. Of several, each waits until the one before is ready. */
         RESTART,
         /** One more starts, which no client has been told of. */
