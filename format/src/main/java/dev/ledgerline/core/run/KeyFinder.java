@@ -100,6 +100,23 @@ final class KeyFinder {
 
     /** The same for several searches, whose filters and pages a remote store fetches together. */
     static void finish(List<KeyFinder> finders) {
+        fetch(finders);
+        finders.forEach(KeyFinder::searchPages);
+    }
+
+    /** Reads those indexes of the located pages that are on the local disk, which {@link #fetch} would read in turn. */
+    void loadPageIndexes() {
+        for (int i = 0, last = -1; i < locatedEnd; i += 2) {
+            int part = run.partOf(located[i + 1]);
+            if (part != last && !run.object(part).lacksFilters()) {
+                run.part(part).pageIndex();
+            }
+            last = part;
+        }
+    }
+
+    /** The first half of {@link #finish}: afterwards, {@link #searchPages} needs no request. */
+    static void fetch(List<KeyFinder> finders) {
         Prefetch filters = new Prefetch();
         for (KeyFinder finder : finders) {
             finder.postponed.forEach(
@@ -114,7 +131,6 @@ final class KeyFinder {
             }
         }
         pages.await();
-        finders.forEach(KeyFinder::searchPages);
     }
 
     private void searchPostponed() {
@@ -131,7 +147,7 @@ final class KeyFinder {
         return rows;
     }
 
-    private void searchPages() {
+    void searchPages() {
         EntryCursor entries = cursor();
         for (int i = 0; i < locatedEnd; i += 2) {
             int key = located[i];

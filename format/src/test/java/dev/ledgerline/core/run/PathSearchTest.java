@@ -3,11 +3,17 @@ package dev.ledgerline.core.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.disk.CacheFile;
+import dev.ledgerline.core.disk.Resources;
+import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.run.codec.RunFormat;
+import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,9 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -150,6 +160,66 @@ class PathSearchTest {
         assertThat(find(List.of("day=2/", "day=2/!"))).hasSameSizeAs(refs);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hundredsOfScatteredPathsAreFoundThroughABlockCache(boolean isDiskSlow) {
+        Arrays.stream(ROWS).forEach(rows -> write(rows, "shared"));
+        List<String> keys = scatteredKeys();
+        List<String> expected = find(keys);
+        Runs cached = throughCache(fixture.resources);
+        if (isDiskSlow) {
+            slowDown(fixture.resources);
+        }
+
+        assertThat(find(cached, keys)).containsExactlyInAnyOrderElementsOf(expected);
+        refs.forEach(cached::fetchEntries);
+        fixture.resources.cache().clear();
+        assertThat(find(cached, keys)).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void onASlowDiskSeveralThreadsReadAtOnce() {
+        write(ROWS[0], "shared");
+        List<String> keys = scatteredKeys();
+        AtomicReference<CountDownLatch> readers = new AtomicReference<>(new CountDownLatch(0));
+        // Each read of the local disk begins with a look at the clock.
+        Platform slowDisk = (Platform) Proxy.newProxyInstance(
+                Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("nanoTime")) {
+                        readers.get().countDown();
+                        readers.get().await();
+                    }
+                    return method.invoke(Platform.system(), arguments);
+                });
+        try (TestResources own = TestResources.create(110 << 20, 1 << 30, slowDisk, Cores.inline())) {
+            Runs cached = throughCache(own.resources());
+            cached.fetchEntries(refs.get(0));
+            slowDown(own.resources());
+            readers.set(new CountDownLatch(4));
+
+            assertThat(find(cached, keys)).hasSameSizeAs(keys);
+        }
+    }
+
+    private List<String> scatteredKeys() {
+        return paths.stream()
+                .flatMap(ofRun ->
+                        IntStream.range(0, 450 / paths.size()).mapToObj(i -> ofRun.get(random.nextInt(ofRun.size()))))
+                .distinct()
+                .toList();
+    }
+
+    private Runs throughCache(Resources resources) {
+        resources.cache().clear();
+        store.moveFarAway();
+        return new Runs(new BlockCache(store, resources), resources);
+    }
+
+    private static void slowDown(Resources resources) {
+        IntStream.range(0, 100_000).forEach(read -> resources.disk().slowReads().note(1_000, 1_000_000));
+    }
+
     private void interleave() {
         makeDue();
         assertThat(runs.filterGroups().runDue(() -> refs)).isTrue();
@@ -169,6 +239,10 @@ class PathSearchTest {
     }
 
     private List<String> find(Collection<String> keys) {
+        return find(runs, keys);
+    }
+
+    private List<String> find(Runs runs, Collection<String> keys) {
         List<String> found = new ArrayList<>();
         PathSearch.run(runs, refs, Row.keysOf(List.copyOf(new TreeSet<>(keys))), (run, row) -> {
             synchronized (found) {

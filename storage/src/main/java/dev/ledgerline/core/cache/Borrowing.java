@@ -187,8 +187,8 @@ final class Borrowing {
     }
 
     private boolean tryPayForHedge(Call call) {
-        boolean isPaid =
-                call.wants.stream().anyMatch(Want::canAskNext) && cache.hedging.tryPay(call.dueAfterNanos > hedgeNanos && IoClass.current() != IoClass.BULK);
+        boolean isPaid = call.wants.stream().anyMatch(Want::canAskNext)
+                && cache.hedging.tryPay(call.dueAfterNanos > hedgeNanos && IoClass.current() != IoClass.BULK);
         cache.hedges.add(isPaid ? 1 : 0);
         return isPaid;
     }

@@ -48,6 +48,13 @@ public final class KeyBatch {
         return chosen;
     }
 
+    /** The keys {@code [from, to)}. */
+    public KeyBatch slice(int from, int to) {
+        BitSet keys = new BitSet();
+        keys.set(from, to);
+        return only(keys);
+    }
+
     public int size() {
         return paths.size;
     }
