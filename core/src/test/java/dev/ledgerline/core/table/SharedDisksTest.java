@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.cache.SharedCache;
 import dev.ledgerline.core.cluster.members.Shares;
 import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.plan.KeyRange;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,7 @@ class SharedDisksTest {
     private final Map<String, Cluster.Node> running = new TreeMap<>();
     private final Map<Long, String> pathsById = new HashMap<>();
     private final Map<String, Shares> shares = new HashMap<>();
+    private final AtomicInteger loans = new AtomicInteger();
     private final Random random = new Random(1);
 
     @AfterEach
@@ -41,11 +46,9 @@ class SharedDisksTest {
         List.of("a", "b", "c").forEach(this::join);
         settle();
         long whole = held() / 3;
-        long borrowed = traffic().mapToLong(SharedCache.Traffic::borrowedBytes).sum();
+        long borrowed = borrowed();
         running.values().forEach(this::assertPlans);
-        assertThat(traffic().mapToLong(SharedCache.Traffic::borrowedBytes).sum())
-                .as("three hold everything")
-                .isEqualTo(borrowed);
+        assertThat(borrowed()).as("three hold everything").isEqualTo(borrowed);
 
         long fetched = fetched();
         for (String address : List.of("d", "e", "f")) {
@@ -67,13 +70,36 @@ class SharedDisksTest {
         running.get("f").assertCurrent();
     }
 
-    private void commitLargeRun() {
+    @Test
+    void aMergesCommitBorrowsALargeResultInFewRounds() {
+        List.of("a", "b", "c", "d", "e", "f", "g", "h").forEach(this::join);
+        Cluster.Node sequencer = running.get("a");
+        String merge = sequencer.table().merges().open(MergeRequest.of(null, 1)).id();
+        Model.Edit result = manyAdds();
+        sequencer.handIn(merge, 0, result);
+        settle();
+        long borrowed = borrowed();
+        loans.set(0);
+        Cluster.Node emptiest = Collections.min(
+                running.values(),
+                Comparator.comparingLong(
+                        node -> node.resources.resources().disk().heldBytes()));
+
+        assertThat(emptiest.table().merges().commit(merge)).isEqualTo(cluster.model.apply(result));
+        assertThat(borrowed() - borrowed).as("%s loans", loans).isGreaterThan(loans.get() * (140L << 10));
+    }
+
+    private Model.Edit manyAdds() {
         Map<String, Long> adds = new TreeMap<>();
         for (long id = 1; id <= FILES; id++) {
             pathsById.put(id, Long.toHexString(random.nextLong()));
             adds.put(pathsById.get(id), id);
         }
-        Model.Edit edit = new Model.Edit(adds, Set.of());
+        return new Model.Edit(adds, Set.of());
+    }
+
+    private void commitLargeRun() {
+        Model.Edit edit = manyAdds();
         Cluster.Node writer = cluster.start();
         writer.table().commit(writer.stored(edit), CommitOptions.NONE);
         cluster.model.apply(edit);
@@ -87,8 +113,11 @@ class SharedDisksTest {
                         node.ledger.members(),
                         node.ledger.store(),
                         node.resources.resources().disk(),
-                        (to, asked, asker, request, isUrgent) -> CompletableFuture.completedFuture(
-                                running.containsKey(to) ? shares.get(to).lend(asked, asker, request) : new byte[0])));
+                        (to, asked, asker, request, isUrgent) -> {
+                            loans.incrementAndGet();
+                            return CompletableFuture.completedFuture(
+                                    running.containsKey(to) ? shares.get(to).lend(asked, asker, request) : new byte[0]);
+                        }));
         running.put(address, node);
         node.version();
     }
@@ -118,6 +147,10 @@ class SharedDisksTest {
         return running.values().stream()
                 .mapToLong(node -> node.resources.resources().disk().heldBytes())
                 .sum();
+    }
+
+    private long borrowed() {
+        return traffic().mapToLong(SharedCache.Traffic::borrowedBytes).sum();
     }
 
     private long fetched() {

@@ -13,7 +13,10 @@ import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.memory.Loan;
 import dev.ledgerline.core.run.MaskedRun;
+import dev.ledgerline.core.run.Prefetch;
+import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
+import dev.ledgerline.core.run.Runs;
 import dev.ledgerline.core.run.StreamId;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Effort;
@@ -29,6 +32,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,7 +126,7 @@ public final class Results {
         try (Loan rows = storage.resources().cache().newLoan()) {
             rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
             Resolution all = new Resolution(storage, change);
-            fetch(change.adds());
+            fetchForPass(change.adds());
             all.assume(Findings.of(
                     findDistinct(
                             storage,
@@ -131,10 +135,10 @@ public final class Results {
                     removes));
             Snapshot files = table.head().peek().files();
             if (all.removes().probesLeft(files) > 0) {
-                fetch(change.removes());
+                fetchForPass(change.removes());
             }
             if (!all.eachRemoveEndsItsOwnRow(files)) {
-                fetch(change.removes());
+                fetchForPass(change.removes());
                 Handles.requireDistinctPaths(storage, change.runs().toList(), "The merge");
             }
             List<RunRef> runs =
@@ -154,6 +158,18 @@ public final class Results {
                     .toList();
             storage.fetchSideBySide(runs.size(), i -> storage.runs().fetchEntries(runs.get(i), indexed, 1));
         }
+    }
+
+    /** Of a large run, such as a fold, that keeps only this member's share. A pass would borrow the rest piece by piece. */
+    private void fetchForPass(List<RunRef> runs) {
+        fetch(runs);
+        List<RunRef> large = runs.stream().filter(run -> !Runs.isSmall(run)).toList();
+        storage.fetchSideBySide(large.size(), i -> {
+            Run run = storage.runs().open(large.get(i));
+            Prefetch paths = new Prefetch();
+            paths.addRows(run, RoaringBitmap.bitmapOfRange(0, run.rows()));
+            paths.await();
+        });
     }
 
     private TaskResult readAll(Entry.MergeOpened merge, FoundRows.Union removed) {
