@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 /** The metrics that are read off the process and its open tables at each scrape. */
 record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) implements MultiCollector {
     private static final String PREFIX = "ledgerline_";
+    private static final double SECONDS_PER_NANO = 1e-9;
 
     @Override
     public MetricSnapshots collect() {
@@ -89,10 +90,11 @@ record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) imp
                         members.each(member -> member.isAlive() ? 1 : 0)),
                 gauge("member_ready", "1 if it wants traffic.", members.each(member -> member.isReady() ? 1 : 0)),
                 gauge(
-                        "member_reply_microseconds",
+                        "member_reply_seconds",
                         "What it has lately taken to answer this coordinator, on average.",
                         members.each(
-                                member -> ledger.members().replyTimeOf(member).toNanos() / 1_000)),
+                                member -> ledger.members().replyTimeOf(member).toNanos()),
+                        SECONDS_PER_NANO),
                 gauge(
                         "member_share_bytes",
                         "What its local disk must hold, without extra copies.",
@@ -223,9 +225,13 @@ record StateMetrics(Vitals vitals, Ledger ledger, StatementBoard statements) imp
     }
 
     private static MetricSnapshot gauge(String name, String help, Map<Labels, Long> points) {
+        return gauge(name, help, points, 1);
+    }
+
+    private static MetricSnapshot gauge(String name, String help, Map<Labels, Long> points, double factor) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name(PREFIX + name).help(help);
-        points.forEach((labels, value) -> gauge.dataPoint(new GaugeDataPointSnapshot((double) value, labels, null)));
+        points.forEach((labels, value) -> gauge.dataPoint(new GaugeDataPointSnapshot(factor * value, labels, null)));
         return gauge.build();
     }
 
