@@ -119,6 +119,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 ## Many machines and many tables
 
 - [600M files, with tenures](ten-times-the-user.md)
+- [Slow members](slow-members.md)
 - [600M files on 1,000 machines](thousand-machines.md)
 - [Load on S3, and on many machines](scale.md)
 - [The load's tools at 600M files](many-machine-tools.md)
