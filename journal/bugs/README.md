@@ -79,6 +79,8 @@ The [known issues](../../docs/known-issues.md) say what is left of each.
 - [DuckDB filters a dataset's floats by Arrow's rules](duckdb-filters-floats-by-arrows-rules.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
 - [A late slot lengthens the retention of the version before it](late-slot-lengthens-a-retention.md)
+- [A read could be taken back by a sequencer whose clock had stood still](read-rested-on-the-sequencers-clock.md)
+- [An imported folder's files could change under the table](linked-file-is-written-into.md)
 - [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
 - [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
 - [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
@@ -87,7 +89,6 @@ The [known issues](../../docs/known-issues.md) say what is left of each.
 - [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
-- [An unreadable spill is called a defect](unreadable-spill-is-called-a-defect.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
 - [Spark committed a map with a key twice](map-with-a-key-twice.md)
@@ -144,6 +145,7 @@ None of these has a test. They come on top of the known issues that have no link
 
 - [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)
 - [Reads waited for a slot that was later than its copy](reads-wait-for-a-late-slot.md)
+- [An unreadable spill was called a defect](unreadable-spill-is-called-a-defect.md)
 - [A copy that landed without its slot stopped a sound table](lone-copy-stopped-a-sound-table.md)
 - [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)
 - [An import beside Delta's vacuum lacked files](import-beside-deltas-vacuum.md)

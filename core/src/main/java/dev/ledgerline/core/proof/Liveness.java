@@ -181,15 +181,13 @@ public final class Liveness {
 
     /**
      * For a caller that will wait until the sequencer gives no word, since the record has met this {@code failure}. Throws
-     * unless the store is full, or takes a delete, and so is no more than closed to new objects.
+     * unless the store is full or, in format 4, has deleted the marker. That wait alone trusts the sequencer's clocks.
      */
     public void endWithoutRecord(Term term, StoreException failure) {
         if (term.tenure() == null) {
             withdraw(term);
-        } else if (failure.isUnanswered() || failure.isDenied()) {
+        } else if (failure.isDenied() || !StoreException.tellsOfFullStore(failure)) {
             throw failure;
-        } else if (!StoreException.tellsOfFullStore(failure)) {
-            tenures.tryDelete();
         }
     }
 

@@ -36,6 +36,7 @@ final class InFlightSlot {
 
     final Draft draft;
     final long sentNanos;
+    private final long sentMillis;
 
     /** Null if there is nothing to write. */
     final @Nullable Slot slot;
@@ -79,6 +80,13 @@ final class InFlightSlot {
         this.confirmed = confirmed.slotId();
         this.platform = platform;
         this.sentNanos = platform.nanoTime();
+        this.sentMillis = platform.nowMillis();
+    }
+
+    /** By both clocks, since the monotonic one stands still while the machine is suspended. */
+    boolean isYoungerThan(Duration period) {
+        return platform.nanoTime() - sentNanos < period.toNanos()
+                && platform.nowMillis() - sentMillis < period.toMillis();
     }
 
     /** Resends the same bytes until the outcome is known, or throws. */

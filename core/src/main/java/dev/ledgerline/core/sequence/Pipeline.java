@@ -125,7 +125,7 @@ final class Pipeline {
     /** The last slot that has been found in flight for {@link Sequencer#WORD_LASTS}, or -1. It never falls, whatever the clocks do. */
     long lastOverdue() {
         for (InFlightSlot flight : flights) {
-            if (platform.nanoTime() - flight.sentNanos >= Sequencer.WORD_LASTS.toNanos()) {
+            if (!flight.isYoungerThan(Sequencer.WORD_LASTS)) {
                 lastOverdue = Math.max(lastOverdue, flight.draft.result().slot());
             }
         }

@@ -188,11 +188,6 @@ public final class Tenures {
                 || !calls.ask(ended.witnesses(), question, answer -> true).isEmpty();
     }
 
-    /** Deletes an object that never exists, to see whether the store would. */
-    public void tryDelete() {
-        root.delete(List.of(FOLDER + "none"));
-    }
-
     private Tenure open(long id, boolean isNew) {
         return new Tenure(id, isNew, root, platform, resources.io(), this::release);
     }

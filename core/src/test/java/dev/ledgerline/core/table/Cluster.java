@@ -129,6 +129,13 @@ final class Cluster implements AutoCloseable {
         return start("", false, TestResources.create(96 << 20, 1 << 30, twinOfClock(), Cores.inline()));
     }
 
+    /** The same for a coordinator whose store is remote. */
+    Node startRemoteWithOwnClock(String address) {
+        Node node = start(address, false, TestResources.create(96 << 20, 1 << 30, twinOfClock(), Cores.inline()));
+        node.store.moveFarAway();
+        return node;
+    }
+
     private ManualClock twinOfClock() {
         ManualClock twin = new ManualClock(clock.randomLong());
         twin.advance(Duration.ofMillis(clock.nowMillis() - twin.nowMillis()));

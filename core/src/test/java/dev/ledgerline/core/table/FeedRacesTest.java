@@ -3,11 +3,14 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
@@ -31,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "in format 4: {0}")
 @ValueSource(booleans = {false, true})
 class FeedRacesTest {
+    private static final String FULL = "No space left on device";
+
     private final boolean isOldStore;
     private final Cluster cluster;
     private final Cluster.Node sequencer;
@@ -143,7 +148,7 @@ class FeedRacesTest {
         sequencer.store.crashAt(0, Kind.CREATED.of("log/"));
         assertThatThrownBy(() -> sequencer.append(1)).isInstanceOf(SimulatedCrash.class);
         Cluster.Node reader = cluster.start();
-        reader.store.failAlways(Kind.CREATE.of(""));
+        failCreates(reader, isOldStore ? "The store failed." : FULL);
         assertThat(reader.version()).isEqualTo(2);
     }
 
@@ -163,9 +168,54 @@ class FeedRacesTest {
     @Test
     void aCommandThatMerelyFailsToEndATermServesNoUnconfirmedSlot() {
         Cluster.Node command = cluster.start();
-        command.store.failAlways(
-                isOldStore ? Kind.DELETE.of("") : Kind.DELETE.of("").or(Kind.CREATE.of("")));
+        command.store.failAlways((isOldStore ? Kind.DELETE : Kind.CREATE).of(""));
         assertRefused(ErrorCode.BUSY, command::version);
+    }
+
+    @Test
+    void aCoordinatorWhoseCreatesFailIsNotTakenBackByASequencerWhoseClocksStoodStill() {
+        assertNotTakenBackAfterAFreeze("The store failed.", Duration.ZERO);
+    }
+
+    @Test
+    void norIsOneInAFullStoreByASequencerWhoseMachineWasSuspended() {
+        assertNotTakenBackAfterAFreeze(FULL, Duration.ofSeconds(3));
+    }
+
+    @Test
+    @KnownBug(value = "read-rested-on-the-sequencers-clock", failsWith = "the versions in the order served")
+    void norByOneWhoseClocksStoodStill() {
+        assumeFalse(isOldStore);
+        assertNotTakenBackAfterAFreeze(FULL, Duration.ZERO);
+    }
+
+    /** The sequencer is frozen once its slot has landed, and afterwards its wall clock alone is {@code noticed} ahead. */
+    private void assertNotTakenBackAfterAFreeze(String failure, Duration noticed) {
+        Cluster.Node reader = cluster.startRemoteWithOwnClock("reader");
+        reader.feedLink = frozen -> new byte[0];
+        reader.proofLink = reader.feedLink;
+        failCreates(reader, failure);
+        List<Long> served = new ArrayList<>();
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
+            try {
+                served.add(reader.version());
+            } catch (LedgerlineException refused) {
+                assertThat(refused.code()).isEqualTo(ErrorCode.BUSY);
+                assertThat(failure).isNotEqualTo(FULL);
+            }
+            cluster.clock.suspendFor(noticed);
+            served.addAll(List.of(sequencer.version(), follower.version()));
+        });
+        sequencer.send(Edit.add("unconfirmed", 1), CommitOptions.NONE);
+        assertThat(served).as("the versions in the order served").isNotEmpty().isSorted();
+    }
+
+    private static void failCreates(Cluster.Node node, String failure) {
+        node.store.onEveryStep(step -> {
+            if (step.kind() == Kind.CREATE) {
+                throw new StoreException(failure);
+            }
+        });
     }
 
     @Test
