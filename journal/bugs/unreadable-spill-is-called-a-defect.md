@@ -1,13 +1,13 @@
-# An unreadable spill is called a defect
+# An unreadable spill was called a defect
 
-Open.
+Fixed.
 
 **Found by** an independent model tester (`verification/finds/core/62`).
 
 **How it showed.** On S3, a local disk error at the upload of a spill gave `internal` in place of `busy`. No loss was seen.
 
-**Cause.** The SDK's signer wraps the error in a plain exception, which `Attempts` passes on.
+**Cause.** The SDK's signer wraps the error in a plain exception, which `Attempts` passed on.
 
-**Left to try.** Answer `busy` for a failure whose cause is the local disk.
+**Fix.** Any failure with an `IOException` among its causes is repeated, and then gives `busy`.
 
-**Test.** Only that script, which CI does not run.
+**Test.** `S3FaultTest.aLocalDiskThatFailsWhileAFileIsSignedIsNoDefect`.

@@ -7,7 +7,7 @@ import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.store.StoreException;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -216,7 +216,7 @@ final class Attempts {
         boolean timedOut = failure instanceof ApiCallAttemptTimeoutException
                 || failure instanceof CancellationException
                 || (isLate && !(failure instanceof S3Exception));
-        if (!timedOut && !(failure instanceof SdkException || failure instanceof UncheckedIOException)) {
+        if (!timedOut && !(failure instanceof SdkException || stemsFromIo(failure))) {
             throw failure;
         }
         if (!timedOut && isDeadConnection(failure) && deadConnections < S3Clients.MOST_CONNECTIONS) {
@@ -244,6 +244,11 @@ final class Attempts {
         if (isThrottled ? account == null || !account.isPaced() : !timedOut && failures > 1) {
             backOff(failure, isThrottled ? throttled : failures - 1);
         }
+    }
+
+    /** The SDK's signer wraps the failure to read a body from the local disk in a plain exception. */
+    private static boolean stemsFromIo(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof IOException || stemsFromIo(failure.getCause()));
     }
 
     private void backOff(RuntimeException failure, int doublings) {

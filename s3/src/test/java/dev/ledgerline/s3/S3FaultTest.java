@@ -21,12 +21,21 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.S3Client;
 
 class S3FaultTest {
     private final RelayedStore bucket = new RelayedStore(64 << 20);
@@ -49,6 +58,28 @@ class S3FaultTest {
                 .doesNotContain("Expect");
         assertThat(relay.requests()).noneMatch(head -> head.startsWith("GET"));
         assertThat(relay.deadlineMillis).isNotEmpty().allMatch(millis -> millis >= 750);
+    }
+
+    @ParameterizedTest(name = "it lasts: {0}")
+    @ValueSource(booleans = {false, true})
+    void aLocalDiskThatFailsWhileAFileIsSignedIsNoDefect(boolean lasts) {
+        AtomicInteger opens = new AtomicInteger();
+        // The first reading is for the checksum.
+        Supplier<InputStream> file = () -> {
+            if (opens.incrementAndGet() == 2 || (lasts && opens.get() > 2)) {
+                throw new UncheckedIOException(new IOException("Input/output error"));
+            }
+            return new ByteArrayInputStream(new byte[1]);
+        };
+        try (S3Client client = relay.newClient()) {
+            Bucket own = new Bucket(
+                    client, URI.create(S3Server.shared().newLocation()).getHost(), Platform.system());
+            if (lasts) {
+                assertThatThrownBy(() -> own.putFile("run", 1, file)).isInstanceOf(StoreException.class);
+            } else {
+                assertThat(own.putFile("run", 1, file)).isTrue();
+            }
+        }
     }
 
     @Test
