@@ -27,11 +27,11 @@ Position deletes and vectors become copies, as Delta's do. Ledgerline's own vect
 
 The first version took Delta's terms as they were, and only the manual asked writers not to reuse a name. An independent test wrote `a.parquet` again: queries gave the new rows under the old bounds, and a second import replaced the spare, which lost version 1.
 
-- Plans now name the original only while it has the entry's size and time.
+- Plans name the spare. They first named the original while it had the entry's size and time, which [left a gap](bugs/linked-file-is-written-into.md).
 - A path that any version has had comes in as a copy under a name of its own.
 - A hard link shares an overwrite, so only a file with a UUID in its name is linked. Copying all would double a local lake that Spark wrote, for nothing.
 
-What is left: a reader that fetches whole files can meet one of the same size that was replaced after its plan, and a linked file can be written into.
+What is left: a linked file can be written into.
 
 The same test found that comparing a stored partition column with its folder by the footer's bounds let other values pass. The check that reads the pages where the footer proves nothing existed already, and is used now.
 

@@ -21,7 +21,7 @@ public final class SpareRoot {
 
     private SpareRoot() {}
 
-    /** If so, a file in the root stands for its entry only while it has that size and time. */
+    /** If so, a file in the root stands for its entry only if that has no spare. */
     public static boolean reusesNames(TableDefinition table) {
         return Boolean.parseBoolean(table.properties().get(REUSES_NAMES));
     }

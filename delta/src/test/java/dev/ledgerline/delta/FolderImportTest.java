@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
@@ -68,7 +69,7 @@ class FolderImportTest {
                 .isEqualTo(DataType.Primitive.DATE);
         JsonNode first = workspace.files().values().iterator().next();
         assertThat(first.at("/stats/maxValues/box/w").asInt()).isEqualTo(4);
-        assertThat(first.path("root").asText()).isEqualTo(lake.toString());
+        assertThat(SpareRoot.original(first.path("root").asText())).isEqualTo(lake.toString());
         assertThat(Workspace.stamps(lake)).isEqualTo(before);
     }
 
@@ -177,7 +178,8 @@ class FolderImportTest {
         source.create("part-0.parquet", bytesIn("a"));
         try (Workspace own = new Workspace(folder, all.under("store"))) {
             own.importWithoutCopies(own.folder(source));
-            assertThat(own.files().get("part-0.parquet").path("root").asText()).isEqualTo(source.location());
+            Store plannedBefore =
+                    Stores.open(own.files().get("part-0.parquet").path("root").asText());
 
             if (onS3) {
                 source.delete(List.of("part-0.parquet"));
@@ -190,6 +192,8 @@ class FolderImportTest {
             Store planned =
                     Stores.open(own.files().get("part-0.parquet").path("root").asText());
             assertThat(planned.read("part-0.parquet")).isEqualTo(bytesIn("a").array());
+            assertThat(plannedBefore.read("part-0.parquet"))
+                    .isEqualTo(bytesIn("a").array());
 
             assertThat(own.importFrom(own.folder(source)).copies()).isOne();
             assertThat(planned.read("part-0.parquet")).isEqualTo(bytesIn("a").array());
@@ -198,6 +202,25 @@ class FolderImportTest {
                     .containsExactly(bytesIn("b").array());
             assertThat(own.importFrom(own.folder(source)).adds()).isZero();
         }
+    }
+
+    @Test
+    @KnownBug(value = "linked-file-is-written-into", failsWith = "the rows after the write")
+    void aWriteIntoAFileWithAUuidInItsNameChangesNoVersion() throws IOException {
+        write("", "SELECT 1 AS id");
+        importLake();
+        String linked = workspace.files().keySet().iterator().next();
+        write("_other", "SELECT 2 AS id");
+
+        Files.write(lake.resolve(linked), bytesIn("_other").array());
+
+        Path planned = Path.of(workspace.files().get(linked).path("root").asText(), linked);
+        assertThat(Delta.rows(Delta.spark()
+                        .read()
+                        .parquet(Files.copy(planned, folder.resolve("read.parquet"))
+                                .toString())))
+                .as("the rows after the write")
+                .containsExactly("{\"id\":1}");
     }
 
     @Test

@@ -141,15 +141,10 @@ public final class EntryBatch {
         }
     }
 
-    /** Whether it is an imported file of which only the spare is left. */
+    /** Whether it is an imported file whose spare is to be read. */
     public boolean isSpared(int entry, ImportedFiles imported) {
         return (flags(entry) & RowBatch.EXTERNAL) != 0
-                && imported.isSpared(
-                        pathBytes(),
-                        pathOffsets()[entry],
-                        pathOffsets()[entry + 1],
-                        size(entry),
-                        modificationTime(entry));
+                && imported.isSpared(pathBytes(), pathOffsets()[entry], pathOffsets()[entry + 1]);
     }
 
     public boolean hasVectors() {

@@ -19,7 +19,6 @@ public final class ImportedFiles {
     private final @Nullable String location;
     private final boolean keepsSpares;
     private final boolean reusesNames;
-    private @Nullable UnchangedFiles unchanged;
     private volatile @Nullable FolderLook spares;
     private @Nullable FolderLook originals;
     private @Nullable FolderLook unspared;
@@ -46,7 +45,7 @@ public final class ImportedFiles {
         return new ImportedFiles(table.root(), null, false, false);
     }
 
-    /** Whether its spare is to be read. */
+    /** Whether its spare is to be read. Where names are used again, the original may be replaced before anybody opens it. */
     public boolean isSpared(String path) {
         if (hasNoSpares()) {
             return false;
@@ -59,20 +58,9 @@ public final class ImportedFiles {
                 && (original == Presence.ABSENT || (prefersSpares() && hasSpare(path)));
     }
 
-    /** The same for an entry, whose path is in UTF-8. Its size and time can show that the original still serves. */
-    public boolean isSpared(byte[] paths, int from, int to, long size, long modificationTime) {
-        if (hasNoSpares()) {
-            return false;
-        }
-        String path = new String(paths, from, to - from, StandardCharsets.UTF_8);
-        return !(reusesNames && unchanged().has(path, size, modificationTime)) && isSpared(path);
-    }
-
-    private synchronized UnchangedFiles unchanged() {
-        if (unchanged == null) {
-            unchanged = UnchangedFiles.at(root());
-        }
-        return unchanged;
+    /** The same for a path in UTF-8. */
+    public boolean isSpared(byte[] paths, int from, int to) {
+        return !hasNoSpares() && isSpared(new String(paths, from, to - from, StandardCharsets.UTF_8));
     }
 
     public boolean hasNoSpares() {
