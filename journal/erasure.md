@@ -80,6 +80,7 @@ Rewriting only the runs that have dead rows would save nothing there, since all 
 - `--drop-earlier` first copied from the table. It then took a rotted file for sound, and deleted the only good copy. It now makes an ordinary backup, and copies from that.
 - Files with vectors were first rewritten only if a hidden row met the condition. After `SET gone = true`, an erasure of `gone` left the row's earlier form, with all its values. Nothing links a row to its earlier forms, so every vector now goes.
   That must follow the first giving up, since packing that had read the row could otherwise commit it behind a new vector.
+- An erasure deletes staged sources, so a Python merge that was still waiting for a worker got `bad_request`. The package now stages its rows again, and gives `conflict` after five times. Sparing the source would have left a copy of erased rows.
 - A killed import left spares that no entry named, and neither vacuum nor erasure found them. Erasure now lists the spares.
 - Removing empty folders made a Python append fail between its `mkdir` and its `open`. Vacuum could have done the same. The package now makes the folder again, as Java's writers do.
 - An export into the table's own folder holds every bound. Delta may be writing there, so erasure refuses, and does not delete it.

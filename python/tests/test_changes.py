@@ -144,6 +144,34 @@ class ChangesTest(WithWorker):
             outcome = self.http("POST", f"{table.name}/statements", change)
             self.assertEqual((outcome["code"], words in outcome["detail"]), ("bad_request", True), outcome)
 
+    def test_rows_that_an_erasure_takes_while_their_statement_waits_are_staged_again(self) -> None:
+        table = self.filled()
+        prepare, erasures = ledgerline._statement._prepare, ["id = 3"]
+
+        def after_an_erasure(*given: Any, **change: Any) -> Any:
+            if erasures:
+                self.command("erase", table.name, "--where", erasures.pop(), "--wait", "1s")
+                self.assertFalse((self.location(table) / change["source"]).exists())
+            return prepare(*given, **change)
+
+        with mock.patch("ledgerline._statement._prepare", after_an_erasure):
+            self.assertEqual(table.merge(loads((2, MONDAY, 5)), "id").updated, 1)
+        self.assertEqual(rows_of(table), [(1, MONDAY, 0), (2, MONDAY, 5)])
+        self.await_no_leftovers(table)
+
+    def test_rows_that_keep_being_taken_are_a_conflict(self) -> None:
+        table = self.filled()
+        prepare = ledgerline._statement._prepare
+
+        def without_the_source(*given: Any, **change: Any) -> Any:
+            (self.location(table) / change["source"]).unlink()
+            return prepare(*given, **change)
+
+        with mock.patch("ledgerline._statement._prepare", without_the_source):
+            self.assertRaisesRegex(ledgerline.ConflictError, "erasures", table.overwrite, loads(), "n >= 0")
+        self.assertEqual(rows_of(table), list(self.FIRST))
+        self.await_no_leftovers(table)
+
     def test_a_change_of_no_row_takes_a_version_only_for_its_epoch(self) -> None:
         table = self.filled()
         self.assertEqual([table.delete("id = 4"), table.merge(loads(), "id")], [Changed(1), Changed(1)])

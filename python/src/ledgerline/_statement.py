@@ -11,13 +11,15 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from ._conform import to_stored
-from ._folder import open_folder, store_errors
+from ._folder import Folder, open_folder, store_errors
 from ._new_files import write_note
 from ._rewrite import Prepared, Preparer
 from ._routes import TableRoutes
 from ._schema import Column, columns_of, find
 from ._transport import Reply, Request, is_json
-from .errors import BY_CODE, InternalError, NoWorkerError, SchemaError
+from .errors import BY_CODE, BadRequestError, ConflictError, InternalError, NoWorkerError, SchemaError
+
+_STAGINGS = 5
 
 
 @contextlib.contextmanager
@@ -41,8 +43,8 @@ def overwrite(
     routes: TableRoutes, table: dict[str, Any], rows: pa.Table, where: str, author: str | None
 ) -> Iterator[Preparer]:
     columns = [_as_shown(column) for column in columns_of(table)]
-    with _staged(routes, table, to_stored(rows, columns)) as source:
-        yield lambda: _prepare(routes, operation="overwrite", source=source, where=where, author=author)
+    with _staged(routes, table, to_stored(rows, columns), operation="overwrite", where=where, author=author) as prepare:
+        yield prepare
 
 
 @contextlib.contextmanager
@@ -62,8 +64,8 @@ def merge(
     source_rows = to_stored(shared, _given_among(columns, shared.schema))
     for name in own:
         source_rows = source_rows.append_column(name, rows[name])
-    with _staged(routes, table, source_rows) as source:
-        yield lambda: _prepare(routes, operation="merge", source=source, author=author, **clauses)
+    with _staged(routes, table, source_rows, operation="merge", author=author, **clauses) as prepare:
+        yield prepare
 
 
 def _as_shown(column: Column) -> Column:
@@ -84,23 +86,45 @@ def _given_among(columns: Sequence[Column], fields: pa.Schema | pa.StructType) -
 
 
 @contextlib.contextmanager
-def _staged(routes: TableRoutes, table: dict[str, Any], rows: pa.Table) -> Iterator[str]:
-    """If this process dies, the note lets vacuum find the file."""
+def _staged(routes: TableRoutes, table: dict[str, Any], rows: pa.Table, **change: object) -> Iterator[Preparer]:
+    """Rows that an erasure deletes while they wait are staged again, and count as coming after it."""
     sink = pa.BufferOutputStream()
     try:
         pq.write_table(rows, sink, write_statistics=False, write_page_checksum=True)
     except pa.ArrowNotImplementedError as misfit:
         raise SchemaError(f"The rows cannot be written as Parquet: {misfit}") from misfit
+    content, folder = sink.getvalue(), open_folder(table["location"])
+    with contextlib.ExitStack() as sources:
+        source = sources.enter_context(_stored(routes, table, folder, content))
+
+        def prepare() -> Prepared:
+            nonlocal source
+            for _ in range(_STAGINGS):
+                try:
+                    return _prepare(routes, source=source, **change)
+                except BadRequestError:
+                    with store_errors(table["location"]):
+                        if folder.exists(source):
+                            raise
+                source = sources.enter_context(_stored(routes, table, folder, content))
+            raise ConflictError(f"The staged rows were deleted {_STAGINGS} times, as by erasures. Nothing was written.")
+
+        yield prepare
+
+
+@contextlib.contextmanager
+def _stored(routes: TableRoutes, table: dict[str, Any], folder: Folder, content: pa.Buffer) -> Iterator[str]:
+    """If this process dies, the note lets vacuum find the file."""
     name = f"_staging/source-{uuid.uuid4()}.parquet"
-    folder = open_folder(table["location"])
     with store_errors(table["location"]):
         note = write_note(folder, table["id"], [name], routes.now_millis())
-        folder.create(name, sink.getvalue().to_pybytes())
+        folder.create(name, content.to_pybytes())
     try:
         yield name
     finally:
         with contextlib.suppress(OSError):
-            folder.delete(name)
+            with contextlib.suppress(FileNotFoundError):
+                folder.delete(name)
             folder.delete(note)
 
 
