@@ -117,6 +117,9 @@ None of these has a test. They come on top of the known issues that have no link
 | Part | Lead | Evidence |
 | --- | --- | --- |
 | Log | Correcting a slow store clock may age Iceberg writers' uncommitted files for vacuum. A long-paused follower's first commit gets `busy` | Read |
+| Log | A slot's PUT that lands again much later [lengthens a retention](late-slot-lengthens-a-retention.md). With steady commits and a retention near zero, `erase` of a table with vectors [may blame restores](../loosened-tests.md#changes-since-3f34d537) | Read |
+| Iceberg | PyIceberg failed on a text partition value that looks like a UUID, through `warehouse=manifests`. With 0.11.1 on a directory, such values read right after appends, an import and deletes, with and without filters. A file that lacks its partition column is refused whatever the value | Reported once, and not reproduced |
+| Iceberg | Through `warehouse=manifests`, PyIceberg's `inspect.entries()` fails for want of column sizes. Under a negated filter, its `count()` includes a null partition that its rows leave out | Seen |
 | Log | An unknown position gave `outcome_unknown` while the sequencer was dead | Seen once |
 | Log | A deposed sequencer stopped a sound table for 13 s on versioned MinIO. [One cause](listing-missed-the-floor.md) is fixed, but the slot's age may not fit it | Seen once |
 | Log | On versioned MinIO, a listing beside the pruning of milestones may show none, which skips one look for lost slots. The check of a store races only plain PUTs, though MinIO's fences go in parts | Read |

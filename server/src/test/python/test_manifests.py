@@ -137,6 +137,17 @@ class ManifestsTest(unittest.TestCase):
                     self.assertEqual(len(list(scan.plan_files())), 1)
                     self.assertEqual(scan.to_arrow()["id"].to_pylist(), [i])
 
+    def test_text_that_looks_like_a_uuid_is_a_partition_like_any_other(self) -> None:
+        values = ["123e4567-e89b-12d3-a456-426614174000", "123e4567e89b12d3a456426614174000", "sixteen bytes..."]
+        table = Listed({"id": "long", "part": "string"}, ["part"])
+        call("PATCH", table.name, {"properties": {"deletionVectors": "true"}})
+        for i, value in enumerate(values):
+            table.delete_rows(table.write(with_ids({"id": [-1, i], "part": [value] * 2}), {}, part=value), [0])
+        self.assert_rows(table, [{"id": i, "part": value} for i, value in enumerate(values)])
+        for i, value in enumerate(values):
+            for test in (where("EqualTo", "part", value), where("In", "part", [value, "y"]), f"part = '{value}'"):
+                self.assertEqual(table.load().scan(test).to_arrow()["id"].to_pylist(), [i])
+
     def test_deleted_rows_stay_deleted(self) -> None:
         table = Listed({"id": "long", "part": "string"}, ["part"])
         call("PATCH", table.name, {"properties": {"deletionVectors": "true"}})
