@@ -39,6 +39,17 @@ A second checker, who wrote none of these changes, read them against 70efe6d1.
 | `RowRules` | Stricter. A failed merge excused "Packed nothing" for good, and now only until a listing shows it gone. A path that is added again is no longer excused by its earlier removal |
 | `RunRules` | Was looser: a commit that no feed had shown excused a recovery's `conflict`, whatever its version. Now an append's version must be later, and no later read may have found the table short of it. `RecoveryRulesTest.anUnseenAppendStopsARepeatOnlyIfItsVersionIsLater` and `anUnansweredCommitStopsNoRepeatOnceAReadShowsThatItHadNotLanded` fail without that |
 
+## Changes since 3f34d537
+
+A model reviewer, which wrote none of these changes, read them.
+
+| Change | Verdict |
+| --- | --- |
+| `TakeoverRacesTest` runs in both formats | One case was looser. It had asked that the marker be gone before the fence, and then only that somebody had set out to end the term, which one of two records satisfies. It now asks for both records, and no marker, before the log is read and before the fence. The rest is as strict, and the case of a term that never led is stricter |
+| `FeedRacesTest`, in 385cf955 | Looser, and it hid [a stale read](bugs/read-rested-on-the-sequencers-clock.md). Restored. In format 5, the store that takes no writes and is still read is again a full one |
+| 828f9834, `erase` rewrites every file with a vector | Sound. A file that is too large to be packed is taken only because its plan has no statistics, which no test showed; `EraseTest.alsoFromAFileThatIsTooLargeToBePacked` does. By reading: if commits come steadily and the retention is shorter than one pass, history cannot rule a restore out, so `erase` ends with `conflict` and blames restores. It never reports a false success |
+| 6447cb66, the model accepts an error of Delta on Spark | The error is Spark's, and gives no wrong row. But it was accepted for any read after any widening, and no test held the known issue. It now needs a number in a filter on a decimal, and `ChangedTablesExportTest` has an expected failure |
+
 ## The model test
 
 It excuses an error only by its text, and compares whole reads exactly. But a pass shows less than it seems to:

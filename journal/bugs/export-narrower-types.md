@@ -16,10 +16,10 @@ Polars 1.44 hands `scan_parquet` the files' URIs, the partition columns, the sta
 - It does not hand over the log's schema, and its rules for casts are fixed. So two files with different decimals fail whatever the log says, and leaving one out loses rows.
 - It opens the URIs without decoding them, and so fails in such a folder on delta-rs's own tables too. Absolute paths, paths through `..` and a symbolic link were tried, and all failed.
 
-Delta on Spark also fails, with `fromIndex(0) > toIndex(-1)` and no wrong row, if a filter has a number that the bytes of an older file's decimal cannot hold. The model test expects that.
+Delta on Spark also fails, with `fromIndex(0) > toIndex(-1)` and no wrong row, if a filter has a number that the bytes of an older file's decimal cannot hold. The model test lets that pass for such a filter.
 
 Exporting rewritten copies of such files worked (b2a2693d), and was undone, since an export promises to copy no data. A refusal would take these exports from the readers that they serve.
 
-**Test.** `ChangedTablesExportTest.aDecimalThatHasOutgrownItsStoredIntegerIsRefused`, `deltaRsIsKeptFromTimestampsInMilliseconds`, `anotherWidenedDecimalIsExportedAndNamedForPolars` and `aFolderThatPolarsCannotOpenIsNamed`. `polarsReadsAWidenedDecimal` is expected to fail.
+**Test.** `ChangedTablesExportTest.aDecimalThatHasOutgrownItsStoredIntegerIsRefused`, `deltaRsIsKeptFromTimestampsInMilliseconds`, `anotherWidenedDecimalIsExportedAndNamedForPolars` and `aFolderThatPolarsCannotOpenIsNamed`. `polarsReadsAWidenedDecimal` and `deltaOnSparkFiltersByANumberThatAnOlderFilesDecimalCannotHold` are expected to fail.
 
 **Cost.** Refused files must be rewritten before an export.

@@ -266,7 +266,15 @@ def exported(site: Site, read: Read, folder: Path) -> Path:
 @dataclass
 class DeltaOnSpark(Spark):
     site: Site
-    refusals = {"widen": EXPORT_REFUSALS["widen"] + r"|FAILED_READ_FILE.*fromIndex\(0\) > toIndex\(-"}
+    refusals = EXPORT_REFUSALS
+
+    def may_refuse(self, read: Read, error: Exception) -> bool:
+        """It fails on a filter's number that the bytes of an older file's decimal cannot hold."""
+        is_widened = read.table.changes.get("widen", read.version) < read.version
+        has_number = any(term.column.kind.startswith("decimal") and term.values for term in read.where.terms)
+        return super().may_refuse(read, error) or (
+            is_widened and has_number and bool(re.search(r"FAILED_READ_FILE.*fromIndex\(0\) > toIndex\(-", str(error)))
+        )
 
     def can_ask(self, term: Term) -> bool:
         """Spark's filters on Parquet files pass through a calendar that lacks this day, and tell the zeros apart."""

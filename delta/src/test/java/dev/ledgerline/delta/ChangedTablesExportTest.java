@@ -5,6 +5,7 @@ import static dev.ledgerline.api.schema.DataType.Primitive.LONG;
 import static dev.ledgerline.api.schema.DataType.Primitive.TIMESTAMP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
@@ -158,6 +159,20 @@ class ChangedTablesExportTest {
         addWidenedDecimal(8);
 
         assertThat(query(export())).contains("Polars [1]");
+    }
+
+    @Test
+    @KnownBug(value = "export-narrower-types", failsWith = "fromIndex(0) > toIndex(-")
+    void deltaOnSparkFiltersByANumberThatAnOlderFilesDecimalCannotHold() {
+        addWidenedDecimal(21);
+        alter(ColumnChanges.widening("kg", new DataType.Decimal(38, 2)));
+        Path exported = export();
+
+        assertThatCode(() -> assertThat(Delta.read(exported)
+                                .where("kg < " + "9".repeat(30))
+                                .count())
+                        .isOne())
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -9,12 +9,14 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
+import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
+import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.core.run.DeletedRows;
 import dev.ledgerline.core.runtime.Platform;
@@ -204,6 +206,19 @@ class EraseTest {
 
         assertNoTrace();
         assertThat(cluster.select("FROM t")).hasSize(99);
+    }
+
+    @Test
+    void alsoFromAFileThatIsTooLargeToBePacked() {
+        markAsGone();
+        table.alter(new TableChange(null, null, Map.of("targetFileSize", "1KiB")));
+        try (Plan plan = table.plan(PlanRequest.where(null))) {
+            assertThat(plan).anyMatch(file -> file.deletedRows() > 0 && file.size() > 512);
+        }
+
+        cluster.rows.erase("t", "city = 'gone'", RewriteOptions.DEFAULTS, PATIENCE);
+
+        assertNoTrace();
     }
 
     @Test

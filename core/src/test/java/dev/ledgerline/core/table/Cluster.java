@@ -198,6 +198,12 @@ final class Cluster implements AutoCloseable {
         return store.objects().list(logFolder() + folder, "", Integer.MAX_VALUE);
     }
 
+    /** Whether a new process would find all the records that end the term of the log's last slot. */
+    boolean hasLastTermEnded() {
+        TableLog log = freshLog();
+        return log.head().liveness().hasEnded(lastTermOf(log));
+    }
+
     /** Whether a new process would find that nobody has set out to end the term of the log's last slot. */
     boolean isLastTermUnended() {
         TableLog log = freshLog();

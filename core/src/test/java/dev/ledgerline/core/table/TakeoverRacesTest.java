@@ -75,15 +75,19 @@ class TakeoverRacesTest {
 
     @Test
     void aSuccessorEndsTheTermBeforeItReadsTheLog() {
-        List<Boolean> unended = new ArrayList<>();
-        successor.pauseAt(
-                Cluster.END_OF_TERM,
-                () -> successor.pauseAt(Kind.LIST.of("log/"), () -> unended.add(cluster.isLastTermUnended())));
-        successor.pauseAt(Kind.CREATE.of("log/"), () -> unended.add(cluster.isLastTermUnended()));
+        List<Boolean> ended = new ArrayList<>();
+        Runnable look = () -> ended.add(cluster.hasLastTermEnded()
+                && !follower.table()
+                        .log()
+                        .log()
+                        .markers()
+                        .hasMarker(start.sequencer().term()));
+        successor.pauseAt(Cluster.END_OF_TERM, () -> successor.pauseAt(Kind.LIST.of("log/"), look));
+        successor.pauseAt(Kind.CREATE.of("log/"), look);
 
         succeed();
 
-        assertThat(unended).containsExactly(false, false);
+        assertThat(ended).containsExactly(true, true);
         follower.assertCurrent();
         sequencer.assertCurrent();
     }
