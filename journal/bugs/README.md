@@ -78,6 +78,7 @@ The [known issues](../../docs/known-issues.md) say what is left of each.
 - [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
 - [DuckDB filters a dataset's floats by Arrow's rules](duckdb-filters-floats-by-arrows-rules.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
+- [A late slot lengthens the retention of the version before it](late-slot-lengthens-a-retention.md)
 - [A read could be taken back by a sequencer whose clock had stood still](read-rested-on-the-sequencers-clock.md)
 - [An imported folder's files could change under the table](linked-file-is-written-into.md)
 - [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
@@ -147,7 +148,6 @@ None of these has a test. They come on top of the known issues that have no link
 
 - [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)
 - [Reads waited for a slot that was later than its copy](reads-wait-for-a-late-slot.md)
-- [A late slot lengthened the retention of the version before it](late-slot-lengthens-a-retention.md)
 - [An unreadable spill was called a defect](unreadable-spill-is-called-a-defect.md)
 - [A copy that landed without its slot stopped a sound table](lone-copy-stopped-a-sound-table.md)
 - [Vacuum took a spare that an import needed](vacuum-took-a-needed-spare.md)

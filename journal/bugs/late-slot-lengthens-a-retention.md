@@ -1,6 +1,6 @@
-# A late slot lengthened the retention of the version before it
+# A late slot lengthens the retention of the version before it
 
-Fixed. A version stayed readable for longer than promised, and never for less. No release had it.
+Open. A version stays readable for longer than promised, and never for less. No release has it.
 
 **Found by** `PromisesTest` on an overloaded machine: "served long after it expired", once in 217 checks, with a retention of 20 s.
 
@@ -13,23 +13,13 @@ Fixed. A version stayed readable for longer than promised, and never for less. N
 
 The slot had been cleaned up by the end of the run, so it is inferred that 183 held those versions.
 
-**Cause** [A copy stands in for a late slot](reads-wait-for-a-late-slot.md), so a version can be served before its slot is stored. But a period began at the store's date of the slot.
-Before that change a reader stored the slot first, so the two moments were one.
+**Cause** [A copy stands in for a late slot](reads-wait-for-a-late-slot.md), so a version can be served before its slot is stored. But a period begins at the store's date of the slot (`StoreDates.of`).
+Before that change a reader stored the slot first, so the two moments were one. Load only widens the gap between a copy and its slot: any crash of all coordinators in that gap does the same, by as long as they are down.
 
 | Option | |
 | --- | --- |
-| A reader stores when it first served the copy | If it waits for that write, reads hang with the store's writes again. If it does not, a crash loses the fact, as it lost the slot in the run above |
-| Say in the promises that a period begins when the next commit is wholly stored | Weaker |
-| **Date a slot by itself or its copy, whichever landed first** | Chosen. A read writes nothing |
+| Date a slot that is put back by its copy | A copy that landed alone may go unseen for long. The version before it, still served as the newest, would then expire at once |
+| Store when the copy was first served | That is a write in a read's path, which the stand-in was built to avoid |
+| Say in the promises that a period begins when the next commit is wholly stored | True today, and weaker. The check would then count from a commit's acknowledgement, and not from its first read |
 
-The last was first turned down, on the guess that a lone copy may go unseen while the version before it is still served as the newest. It cannot. A sequencer gives no word once a slot
-has been in flight for a second, and every probe lists the copies, since one may be all that is left of an acknowledged commit. So a copy ends the version before it exactly as its slot does, whether or not anybody reads.
-
-**Fix** `StoreDates` looks for the copy of a slot that came late. But copies are pruned within seconds. So whoever prunes one that is older than its slot first leaves a note, `copied/<slot>-<term>-<date>`, and keeps the copy if that fails. Cleanup deletes the notes with their slots.
-
-**Cost** Nothing for a slot that its sequencer confirmed within a second. For any other, and for the last of the term before, pruning takes two HEADs and perhaps a PUT, in the background. A cleanup takes one more LIST.
-
-**What is left** A store keeps only an object's last date. So a slot's PUT that lands a second time, long after the first, still lengthens the period by that delay unless a note was left, as it did in 0.4.0. This is by reading.
-
-**Test** `SlotCopiesTest.itBeginsOnceTheCopyHasBeenServed` and `alsoOnceTheSlotIsStoredAndTheCopyPruned` hold both sides of the two seconds. `nobodyServesTheVersionBeforeALoneCopyAsTheNewest` tests the argument for five kinds of reader.
-A test that kept a version for as long as the next slot was late rested on the wrong guess, and never read meanwhile. `aVersionsRetentionDoesNotBeginBeforeALateCopyIsStored` takes its place: it holds the copy back too, and sees the version served as the newest.
+**Test** `SlotCopiesTest.itBeginsOnceTheCopyHasBeenServed` is expected to fail.
