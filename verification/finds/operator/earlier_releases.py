@@ -100,6 +100,8 @@ class Trial:
                 now[table, v, "actions"] = self.actions(table, v) if v else []
             if table in self.real:
                 now |= {(table, v, "rows"): rows for v, rows in self.rows(table, versions).items()}
+        assert not any(isinstance(answer, int) for answer in now.values()), "a plan was refused"
+        assert all(now[table, 1, "actions"] for table in self.synthetic) and any(key[2] == "rows" for key in now)
         for key, wanted in self.served.items():
             self.expect((when, *key), now.get(key), wanted)
         self.served = now | self.served
