@@ -81,6 +81,12 @@ public final class Milestones {
                 binding.milestoneFolder().map(all -> all.list("", "", LISTED)).orElse(List.of()));
     }
 
+    /** A listing also shows an object whose writer died before it was durable. */
+    public void makeDurable(Reach listed) {
+        listed.confirmed().ifPresent(stated -> folder().makeDurable(stated.objectName()));
+        listed.lastCopies().forEach(copy -> folder().makeDurable(copy.objectName()));
+    }
+
     /** The newest slot that is stated to be confirmed. */
     public Optional<Milestone> newest() {
         return reach().confirmed();

@@ -300,6 +300,8 @@ public final class LogCheck {
             }
             if (reach.coveredUpTo(milestoneOf(served)).filter(isEnough).isEmpty()) {
                 requireMilestone(served.slot(), milestoneOf(served));
+            } else {
+                log.milestones().makeDurable(reach);
             }
         } catch (StoreException e) {
             throw outcomeUnknown(e.detail());
