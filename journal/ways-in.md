@@ -70,8 +70,8 @@ The table has every column and field that any file has, in its widest type. It i
 Names that begin with `_` or `.`, `.crc` files and files without rows are passed over.
 
 A folder's writers may use a name again, as `part-0.parquet`. So only a file with a UUID in its name is linked, and any other is copied. `--no-copies` counts only if all names have one.
-Plans name the original only while it has its size and time, which the property `rootReusesNames` asks for. A later run takes the new file in as a copy under a name of its own.
-Do not write into a linked file, or replace a file while a query reads it.
+Plans name the link or the copy, not the original, which the property `rootReusesNames` asks for. A later run takes the new file in as a copy under a name of its own.
+Do not write into a linked file.
 
 | The import refuses | Remedy |
 | --- | --- |
