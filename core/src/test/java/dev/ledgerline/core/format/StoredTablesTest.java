@@ -169,7 +169,8 @@ class StoredTablesTest {
     /** No earlier release reads that fence, so none serves the table or takes it back. */
     @ParameterizedTest
     @MethodSource("tables")
-    void theFirstTakeoverWritesAFenceOfFormat4(MemoryStore store) {
+    void theFirstTakeoverWritesAFenceOfFormat4UnlessTheStoreHasFormat5(MemoryStore store) {
+        int format = store.names().contains("_catalog/_format-5") ? 5 : 4;
         List<String> before = store.names();
         try (SampleTable sample = SampleTable.open(store)) {
             TableFixture.takeOver(sample.table());
@@ -177,7 +178,7 @@ class StoredTablesTest {
             assertThat(store.names())
                     .filteredOn(name -> name.endsWith("/fence") && !before.contains(name))
                     .extracting(name -> Envelope.formatOf(store.read(name)))
-                    .containsExactly(4);
+                    .containsExactly(format);
         }
     }
 
