@@ -7,6 +7,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 
 - [The first version that ran the whole job](first-version.md)
 - [A layout that shows the design](layout.md)
+- [Fewer mechanisms](fewer-mechanisms.md)
 - [Where the main job's time goes at full size](time-at-full-size.md)
 - [Seeing where a request's time goes](where-the-time-goes.md)
 - [The main job at full size, on each store](runs-at-full-size.md)
