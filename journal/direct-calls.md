@@ -30,5 +30,14 @@ One thread against MinIO over loopback, the third round of 700 calls, so the cod
 | The size of an absent object of the log, each name asked three times | 2.94 to 3.64; 199 | 0.34 to 0.59; 33 |
 | The same absent object again | 0.29 to 0.36; 28 | 0.31 to 0.59; 28 |
 
-The last row takes the same way in both builds, and is no better. What is left is Apache's client, whose allocations are spread over dozens of places, and the SDK's signer. Listings and conditional creates still use the pipeline.
+The last row takes the same way in both builds, and is no better. What is left is Apache's client, whose allocations are spread over dozens of places, and the SDK's signer. Conditional creates still use the pipeline.
 Amazon's own service has not been tried.
+
+## Listings
+
+In the fault check at 256 MiB, listings still took 8.6% of a coordinator's processor time and about 15% of its allocation. The GET that confirms an absent data file took 2.6 and 4.5%. Both now follow a precedent.
+
+A listing's reply is read by `PlainXml`, which knows only elements, text and escaped quotation marks. A listing decides where a log ends, so anything else is asked for again through the SDK, and one rule says for both when a page is whole.
+After eight such replies in a row, a bucket's listings are left to the SDK.
+
+In the seconds after a restart, listings took 8.6% of the processor time before and 4.2% after, in one profile each. Only MinIO's replies have been tried.

@@ -2,7 +2,24 @@
 
 Open. Listed as 23 among the earlier caveats. Breaks F1.
 
-**Found by** the check on MinIO with partitions.
+**Found by** the check on MinIO with partitions, whose coordinators have 256 MiB.
+
+**How it shows** At `b756fba3`, on ten cores of a machine whose other 22 were overloaded, the check failed three times of three. Two runs had 7 and 11 of some 2,600 waits over 3 s, the longest with 5.5 and 5.8 s.
+The third shared its cores with a build, and had 33 of up to 10.3 s. Every other promise was kept. [Those runs](#release-050) used up their cores, and say nothing of quiet ones.
+
+**Cause** The sections below give those that were removed. These remain:
+
+- **Cold processes.** After all were killed, the next term begins in 1 to 2 s, and the first commits land 2 to 3 s later. Meanwhile each waiting commit arrives about three times.
+  The new sequencer spends over a third of its processor time in the interpreter, and a slot takes half a second. One that takes over just after its restart fares much the same.
+- **The collector** pauses a busy coordinator for 15 to 45% of the time. It has 45 to 60 MiB live, where the old generation has 68. In a heap dump nothing held more than 3.2.
+- **A queue can keep the heap full.** Once, after a pause, a coordinator had 66 to 74 MiB live for 35 s, and was paused for 55 to 95% of that time. It had 300 to 700 of the first table's requests open. That those held the memory is inferred.
+- **A hundred tables** take 27 calls to the store each, which is 14 s at 5 ms a call on one core.
+
+**Fix** None for these.
+
+**Test** `SuccessionTest.soDoesOneThatInheritsAHundredTables` is expected to fail. It counts calls, and uses no real time. Only the check shows the other causes.
+
+## The first six causes
 
 **How it showed** Three coordinators of 256 MiB, MinIO and the clients shared ten cores, while the machine's other 22 were
 overloaded. Single waits reached 19 s.
@@ -16,19 +33,7 @@ their calls held the connections that the probes of other tables waited for. The
 those again. Now a reading that is 32 slots or more behind goes on from the newest root, a feed leaves such a gap to a probe, and
 [probes are sure of a share of the connections](slow-store-starves-plans.md). The 20 s of the earlier run did not recur in full, so they may have had more causes.
 
-These remain:
-
-- A call to the store takes about 5 ms of processor time, since 256 MiB leave no room for the optimizing compiler.
-- Calls that were sent during an isolation keep their connections until they time out, up to 3 s after it has ended.
-- In a heap dump, 65 of the 84 MiB were live. Of those, 10 were buffers that libraries keep for each thread, and 5 the SQL
-  parser's tables. Full collections of 0.2 to 0.9 s took 15 to 40% of the time.
-- `verify` fetches every retained slot twice. The check's client repeats it at each coordinator, and it made about half of all calls.
-- After all coordinators have been killed at once, the first commits wait for three processes that have compiled nothing yet.
-
-**Fix** None for these. `verify` now counts as upkeep, which leaves connections to requests but saves no processor time.
-
-**Test** `SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds`, and `CatchUpTest`. `SuccessionTest.soDoesOneThatInheritsAHundredTables` is expected to fail. It counts
-the successor's calls to the store, 27 for each table, at 5 ms each on one core: 14 s. It uses no real time. No test shows the other causes.
+`SuccessionTest.aBusyCoordinatorThatHasBeenAwayTakesOverWithinThreeSeconds` and `CatchUpTest` guard that. Calls that were sent during an isolation still keep their connections until they time out, up to 3 s after it has ended.
 
 **Runs on a busy machine** All are `check/run local --partitions --minio … --seconds 170` on ten cores, with a load average of up to 190 on the
 machine's 32. None kept the 3 s. Those that ran to their end broke no other promise.
@@ -163,3 +168,48 @@ Nothing was tried for the hundred tables. Their test allows four calls to the st
 **With tenures** At `8a353122`, on 20 cores of a machine whose other work was one benchmark on nine others and 45 s of a build, seed 1 had 37 of 1,426 waits over 3 s, the longest with 16.4 s. It kept every other promise.
 A profile of seed 70107 showed why: each coordinator used about 2.3 cores, and was paused by its collector for a fifth of the time. Calls to the store took a third of the processor time and half of the allocation.
 [Those calls are cheaper now](../direct-calls.md). At `012a5511` the check has run only on an overloaded machine, where the longest waits were 18.7 s, and 6.7 with witnesses.
+
+## Release 0.5.0
+
+Logs and a sampling profiler showed these causes. Each test fails without its fix. **They were not timed one by one.**
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A coordinator that was cut off found an idle table's log standing still, took it, and ended its sequencer's whole tenure. That stopped the busy table too, for waits of 5 s | One that misses all others ends only that term | `FailoverTest.aMemberThatReachesNobodyEndsNoTermButThatOfTheTableWhichItTakes` |
+| It was then the first to take the vacant table, up to three times in a row | It waits until the log has stood still for 1.5 s | `aSequencerThatIsCutOffLeavesTheOthersTimeToTakeItsVacantTable` |
+| With its network mended, it deposed a sequencer for a call from before. Inferred from one log | The same wait, if that one has just replied | `norWhenItHearsTheSequencerAgainAndACallFromBeforeFails` |
+| The readers of one table each took one of three shares of the room for opening tables | One share for a table | `thoseThatWaitToReadOneTableLeaveTheRoomToOthers` |
+| A restarted sequencer waited a second for a successor to its earlier term, as did the others | It does not wait | `TenuresTest.aProcessThatStartsAtItsAddressWaitsForNoOtherSuccessor` |
+| So did everybody after a damaged record of a tenure | Likewise | `aSequencerThatFindsADamagedRecordWaitsForNoSuccessor` |
+| In a table of entries alone, each commit of a new sequencer's backlog took its own sample of the files, in 30 requests. Commits waited 5 to 6 s for the store | They share one | `RequiredFilesTest.aBacklogOfCommitsSharesOneSampleOfATableOfEntriesAlone` |
+| It fetched the runs of keys one after another, for up to 3 s | The small ones come together | `ColdLookupTest.soDoesOneForAKeyHoweverManyRunsOfKeysThereAre` |
+| Listings and looks for absent files took 11% of the processor time and a fifth of the allocation | [Direct calls](../direct-calls.md#listings) | `DirectCallsTest` |
+
+**Cost** The last survivor of three revokes terms where it ended a tenure, and may wait 1.5 s for a table that has only just fallen vacant. Neither was timed with many tables.
+
+These are all the runs, on ten cores, at a load average of 90 to 200 on the machine's 32. Only those with a number for their memory ran to their end and were judged; the others were stopped after the last fault.
+† marks those beside which a simulation took one of the cores. The last two columns have the waits over 3 s and the longest wait.
+
+| Code | Seed, seconds | Waits | Peak MiB | Before all were killed | After |
+| --- | --- | --- | --- | --- | --- |
+| `96b5e671` | 91002, 170 | 2,448 | 245 | 14; 5.3 s | 3; 4.2 s |
+| the same, with a profiler and a heap dump | 91002, 80 | 1,947 | | 13; 7.7 s | 4; 11.3 s |
+| the same, with the class archives not relocated | 91002, 60 | 647 | | 8; 6.0 s | 5; 4.9 s |
+| the first and third fix, the sample and the listings; with a profiler | 91002, 85 | 1,440 | | 3; 4.6 s | 3; 5.9 s |
+| and the second fix and the keys; the JVM's usual thresholds for compiling † | 91002, 85 | 1,242 | | 1; 3.0 s | 4; 4.4 s |
+| the same, with a profiler † | 91002, 40 | 554 | | 1; 3.3 s | 5; 6.3 s |
+| the same code with the launcher's thresholds † | 91002, 15 | 271 | | none; 2.6 s | 3; 5.0 s |
+| the same † | 70107, 170 | 1,622 | | 6; 5.2 s | 7; 7.3 s |
+| `ec61fd65`: all but the damaged record | 70107, 50 | 756 | | 1; 3.6 s | 4; 4.9 s |
+| the same, with the usual thresholds | 70107, 50 | 960 | | 2; 3.2 s | 3; 4.5 s |
+| `b756fba3`: all fixes | 91002, 170 | 2,670 | 239 | 5; 5.5 s | 2; 4.4 s |
+| the same | 70107, 170 | 2,526 | 242 | 7; 4.1 s | 4; 5.8 s |
+| the same, while a build ran on all cores | 91077, 170 | 1,592 | 240 | 26; 10.3 s | 7; 10.1 s |
+
+So the one seed that ran in full before and after has fewer long waits, and no shorter longest one. The wait after all were killed shows no gain.
+
+### What lost
+
+- **The usual thresholds for compiling** brought the first commits a second sooner in one pair of runs. They took 10 MiB more, where about 6 are left.
+- **Mapping the class archives without relocation** spares a trivial program 40 MiB. In a coordinator 55 of the larger one's 56 MiB were resident all the same.
+- **`verify`** was suspected, and took 1.4% of the processor time after a restart.
