@@ -48,6 +48,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [One proof, shared by all who wait](one-proof.md)
 - [Witnesses](witnesses.md)
 - [Following the log, and taking over](following.md)
+- [Following a slow log](catching-up-from-peers.md)
 - [Slow is not dead](failure-detector.md)
 - [Losing the sequencer at peak](failover-at-peak.md)
 - [How the client leaves a bad coordinator](client-failover.md)
