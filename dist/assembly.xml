@@ -70,6 +70,8 @@
         <include>examples/*/pom.xml</include>
         <include>examples/*/src/**</include>
         <include>verification/*/README.md</include>
+        <include>core/README.md</include>
+        <include>format/README.md</include>
       </includes>
     </fileSet>
   </fileSets>
