@@ -75,3 +75,15 @@ finished ones before it, so commits probe one run however often this happens.
 A versioned bucket that is set back forgets claims, but gets no deleted object back. So the sequencer keeps **witnesses** there, each named by a version, and vacuum
 deletes those of the versions that it gives up before it deletes files. Versions before the oldest witness count as expired. If none is left,
 the table is loaded only if it has at most 10,000 files and they are all there; otherwise it needs `recover`.
+
+## The rule as built
+
+In a bucket without versions, a tombstone is held for up to an hour, since the delete can land again until its signature is 15 minutes old by the store's clock.
+A day later it is forgotten, but for a range of paths and a slot F after their last delete.
+
+| A path's delete | What keeps a commit from adding it without a file |
+| --- | --- |
+| may still land | a claim, and no claim is ever forgotten |
+| was answered, and may land again | a held tombstone, which refuses the path |
+| was answered, and has a tombstone | a look for the file, which began after the tombstone was logged |
+| was answered, and is forgotten | a look that began after the range covered it. Or the writer saw a slot after F before it stored the file (`storedAfter`) |

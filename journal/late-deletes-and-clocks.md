@@ -37,6 +37,14 @@ MinIO's source of February 2026 reads only a key and a version id from a batch (
 
 Release 0.3 had one more gap. If a bucket proved to be versioned only by a delete's answer, it listed the versions after its check. The batch now starts again.
 
+### What no request can spare
+
+| Store | An object is named by | No request can spare |
+| --- | --- | --- |
+| Directory | its open folder (on Linux), inode, date and size | a file that is replaced between two system calls, in a folder that stays |
+| Versioned bucket | its version id | an object that is written while versioning is suspended, if the old one had no id either |
+| Other bucket | its ETag | the same bytes; on MinIO, any object within 4 s of the check |
+
 ## A wrong clock
 
 A coordinator whose clock was 30 days fast (under libfaketime) answered 410 for a version a second old, and vacuumed its
@@ -71,3 +79,5 @@ for each table. A local directory has the coordinator's own clock, and a read-on
 A step of either clock under a running process counts for nothing, unless it brings that clock to the other's time. The process
 counts on monotonically, and logs a warning. If the new time is the right one, restart it. Leases, idle merges and the horizon use
 monotonic time alone.
+
+A period begins once its slot, and all before, are stored. On a directory it must also have been measured by a machine's uptime, in stretches that are stored. Time between two stretches does not count.

@@ -58,3 +58,5 @@ Only the first choice can reach 85 ms. It leaves $90 of the $350 a month for all
 
 `StoreRequestsTest` counts the same requests for a commit as before, in two round trips in place of three. In [the whole job](main-job-after-the-fixes.md#with-slot-copies-and-a-kill-during-the-merge), the median commit fell from 139 to 101 ms.
 The budget for twins was 60 a second, and 50 slots a second now want 100, so it is 120.
+
+While a slot is being put back, reads use its copy, but a fence, a root and a repeat wait for the slot.

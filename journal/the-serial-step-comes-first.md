@@ -98,3 +98,9 @@ Cheap turns had moved from a semaphore to a monitor, and a draft that keeps up m
 - Its catch-up with removal records that came after its results were gathered is one pass on one core, about 0.8 s for 1.3M files.
 - Commits of fewer than 32,768 paths, restores, vacuum's claims and adoptions are still decided on their sixth try.
 - An heir has the data but not the compiled code of a sequencer.
+
+## What gives way to what
+
+- A small commit that has waited 10 s where it arrived gets `busy`. Any other call queues at the sequencer as its client's, and keeps its time limit and its class of calls to the store.
+- While commits or plans queue at a coordinator, a merge's tasks get one place there.
+- While a large commit catches up on its look-ups, compactions and other large commits wait. Small commits wait only if they outrun it eight times.
