@@ -198,7 +198,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 
 ## Earlier releases and their figures
 
-- [The notes of releases 0.1.0 to 0.3.0](earlier-releases.md)
+- [The full notes of the releases](earlier-releases.md)
 - [Earlier figures](earlier-figures.md)
 - [What format 3 costs the main job](cost-of-the-checks.md)
 - [What the fixes of format 4 cost](cost-of-format-4.md)

@@ -1,6 +1,315 @@
-# The notes of releases 0.1.0 to 0.3.0
+# The full notes of the releases
 
-The [changelog](../CHANGELOG.md) has their main points.
+Each is as it was written for its release, so a later one may have changed what it says. The [changelog](../CHANGELOG.md) has the upgrade steps that still hold.
+
+## 0.5.0
+
+Its upgrade steps are all in the changelog.
+
+### What 0.5.0 added
+
+- [`coordinator --proof witnesses`](../docs/witnesses.md) takes S3 off the path of reads. It is off by default, since it trusts clocks.
+- [`import --from-parquet` and `--from-iceberg`](../docs/importing.md) adopt a folder of Parquet files or an Iceberg table where it lies. Every import ends by suggesting keys and upkeep.
+- An import within S3 has the server make its copies, many at a time. Imports and exports keep a Delta table's comment.
+- [Teams](../docs/teams.md): namespaces in the commands, Spark, Trino and the Iceberg catalog, `admin` tokens that are limited to some tables, and comments on tables and columns. Upgrade all coordinators before you use the last two.
+- The status page searches all tables, puts the busiest first, adds up all coordinators' rates and lists workers.
+- [Any Iceberg engine](../docs/manifests.md) can read, through real manifests: give the catalog `warehouse=manifests`. Upgrade all coordinators first.
+- [`erase`](../docs/erasure.md) deletes rows and every copy of them, and `backup --drop-earlier` deletes earlier backups. Release 0.4.0 cannot read a table, or a backup, after either.
+- Python [changes rows](../docs/python.md#changing-rows): `merge`, `update`, `delete` and `overwrite`, each one version and exactly once. Upgrade coordinators and workers first.
+- Python lists and drops tables, and creates them from a DataFrame and with their settings. Its handles can be pickled, and `append(…).skipped` tells of a repeated epoch.
+- A merge's commit takes `app` and `epoch`.
+- Small changes by `merge`, `update` and `delete` are quicker.
+- A large merge is quicker, and slows plans and commits less: on Linux its work runs at a lower priority. Several at once, or a slow one, [land as few runs](../docs/architecture.md#merges); the commit of one among several may wait some seconds for that.
+- The release archive holds the Python package's wheel.
+- [Metrics and alerts](../docs/operations.md#monitoring) tell of missing or busy workers, and of a vacuum that is behind. Only upgraded workers are counted.
+- `query` [reads](../docs/rows.md#what-a-query-reads) only the needed row groups and columns, and uses keys in joins, also with local files. It writes Parquet (`--output`), and tells its bytes, its times and the terms that could not prune.
+- In Spark, a join on a key column reads only the files that hold the small side's values.
+- Python [reads](../docs/python.md#reading) only the needed row groups and columns, and takes them from the queries of Polars (`scan.to_polars()`) and DuckDB. A scan can name a `tag` or a `timestamp`.
+- On S3, a table with few commits makes about 40% fewer billed requests. Below ten slots a second a slot is sent again only if it is slow, which adds about 17 ms to the median commit.
+- When S3 answers `SlowDown`, a process eases off to the rate that it accepts, and reads no longer starve commits.
+- Requests to S3 are spread over its addresses, and leave one that goes silent within about half a second.
+- Conditions are parsed over ten times as fast. On S3, a small read that a request waits for is sent twice while such reads are few.
+- On S3, an empty disk fills sooner, the first plan comes sooner, and most requests to the store take half the processor time. A large plan that runs alone uses every core.
+- On S3, a busy log no longer holds back compaction and the filling of an empty disk. A coordinator of 1 GiB or more marks its heap less often.
+- In format 5, a commit on S3 takes two round trips in place of three, and a lost last slot is repaired. One [record](../docs/protocols.md#tenures) ends all terms of a failed coordinator, and a table's takeover takes one write in place of five. Reads go on during a handover.
+- On S3 the sequencer checks the store for its followers' reads, which halves a busy table's GETs. A proxy between coordinators should let `GET /internal/tables/{table}/proof` through.
+- Spark has [dynamic partition overwrites and `replaceWhere`](../docs/spark.md#overwriting-a-part), whose condition may test any column.
+- `export` names the settings that Spark needs to filter on -0.0 and on October 1582, and `import` the settings of Delta that it does not apply.
+- An add may state its file's `crc32c`, as `append --register` and Iceberg's appends now do. Ledgerline's readers and `backup` test it.
+
+### What 0.5.0 fixed
+
+- PyIceberg's append to a table without `iceberg.appends=true` left files behind, and failed without naming that setting.
+- A writer's SQL could make a worker open any local file, through `json_serialize_plan`, and show column names from it. Changes of rows now reach only their table's folder, and refuse that function, `current_setting` and `getvariable`.
+- Listing the tables of a store on S3 no longer reads each one's record. Those that earlier releases wrote are read until a coordinator has listed them once.
+- A large commit chased compactions, and could then stop all commits for seconds.
+- A backlog of commits slowed the sequencer down further. It now waits at the other coordinators, which pass commits on in batches, and compact for it. Merges give way to it, and the Java client adds no copies to it.
+- After a takeover of a busy table, commits could wait 10 s and more for checkpoints that were made twice.
+- On Amazon's S3, coordinators no longer write ballast. A bucket policy that enforces conditional writes is named as the cause of its refusals.
+- On S3, cleanup and `verify` could pass a damaged key index of which the local disk had a sound copy.
+- A busy sequencer threw away the look-ups that other coordinators had done for it. `ledgerline_findings_used_total` and `ledgerline_findings_lost_total` count them.
+- Under overload, commits queued at the sequencer until their clients had left. They now wait where they arrive, and are dropped there. The Java client sends no probes while it is idle, and no hedges to a coordinator that replies with `Ledgerline-Overloaded`.
+- After a sequencer was killed, a follower could race with its heir and keep commits waiting for 3 s. After a hang of the store, new calls waited behind old ones.
+- A slow store, SlowDown or a backlog made coordinators replace a working sequencer. The log now gives each takeover's reason.
+- Imports left files without spares, or with an earlier file's copy. Following a compaction could empty a column, and a restore could bring back a lost imported file.
+- Reads, exports and backups failed beside Delta's `VACUUM`.
+- On S3, commits queued behind their own checks while the coordinator was busy.
+- A merge of a wide table on S3 could take 15 s to commit, while its results were indexed.
+- `backup --check` advised giving up a backup that still recovered.
+- A checkpoint no longer moves a version's splits. Above 10,000 files, the halves of Spark's `randomSplit` could overlap.
+- A commit was confirmed although `rsync --delete`, or a vacuum of format 1, had taken its file.
+- A late copy of a refused commit, or of a merge's early commit, could land.
+- A lost slot went unnoticed if the last one had been in flight together with it.
+- A repeat could be acknowledged before the milestone that shows its loss was stored.
+- A Spark overwrite removed later appends if its rows went through literals, or came from a moved copy beside a fresh read.
+- Python confirmed an append whose large upload had failed, and called a sound file `corrupt`, after a cut reply of S3.
+- Other engines missed `CHAR(n)` values that Spark had padded.
+- `backup` copied one of Ledgerline's files that had been swapped for another.
+- `merge --newest-by` dropped the fields that only a key's earlier partial updates gave.
+- `append` and `merge` lost the columns that input keeps in its folders' names.
+- `SHOW TABLES` and `information_schema` listed nothing in `query`.
+- Vacuum leaves a new file under a dead name, also if another path was removed later.
+- A coordinator whose clock disagrees with the store's answers `busy` to a read by time that it cannot decide.
+- On MinIO without versioning, vacuum's and cleanup's deletes expire, so that a held-up one spares the tables of a store that was emptied. A store's first table takes 4 s to create, and a policy must allow presigned requests.
+- On versioned MinIO, vacuum deletes files that listings leave out.
+- Half a copy of an old command's import is not served.
+- `verify` reports idempotency keys that were lost for good.
+- An older Iceberg handle read a newer one's version, or table. Behind a proxy that drops cookies, a refreshed Java handle read its old version.
+- Trino missed a `float`'s infinity in a list of doubles such as `(infinity(), 1e0)`.
+
+## 0.4.0
+
+This release only fixes bugs, and writes format 4.
+
+### Upgrade steps
+
+Stop all coordinators and workers, then start the new ones. Upgrade Spark's bundle with them, and the commands and clients afterwards, but before the next `import`, `export`, `backup`, `recover` or `verify --data`.
+Tables and backups of formats 1 to 3 open in place. Once a table has been taken over, earlier releases refuse it. From format 1 or 2, also take the steps of the releases below.
+
+#### Coordinators and stores
+
+| Change | What to do |
+| --- | --- |
+| Off loopback, a coordinator does not start without TLS | Give `--tls-cert` and `--tls-key`, or `--plain-http` on a trusted network |
+| A token file with a mistake still revokes the tokens that it lacks | Do not leave it empty or half written |
+| A write is answered only once a milestone in the catalog covers it | On S3, expect three round trips for a commit in place of two, a further PUT for each slot, and a further GET for each check of a read or commit |
+| In a bucket without versions, a path gets `conflict` for up to an hour after vacuum deleted its file | Use new names, or turn versioning on |
+| On a directory, time before this release's first start, or while the machine is off, does not count towards retention | Allow room for that, or vacuum before you upgrade |
+| A killed coordinator of format 3 leaves its milestones a moment behind | Stop it cleanly |
+| Formats 1 and 2 did not record when they vacuumed a path | In a bucket without versions, reuse no vacuumed path within an hour of their last vacuum |
+| Once a token has committed to a table, vacuum leaves removed paths under `_delta_log/`, and those that neither end in `.parquet` nor hold Parquet | Delete such files yourself, and let coordinators read data files |
+| For a day after a copy has taken a table's folder, commits need their files | Store each file before its commit |
+| A coordinator that cannot reach its store, while another can, answers `busy` to requests that have queued for half a second | Repeat them at another coordinator |
+| Over HTTP/1.0, a long Arrow plan goes through the coordinator's disk | Have proxies use HTTP/1.1 |
+
+#### Backup and recovery
+
+| Change | What to do |
+| --- | --- |
+| `backup` no longer takes entries without their files unasked, and `recover` no such backup | Pass `--allow-missing` to both, as for a synthetic table |
+| `recover --replace` from the copy that the table came from gets `conflict` once the table has had commits | Pass `--discard TABLE_ID`, which the message gives |
+| `recover --replace` from the served store gets `conflict` if the table takes a commit meanwhile | Stop its writers first |
+| `recover` refuses a log that is known to lack commits, and several fitting copies | Pass the `--version`, `--backup` or `--from` that the message offers |
+| `backup --check` also reads the table's files, and exits with 1 for what it cannot mend | The new backup is made all the same. Read the message |
+| An earlier release takes this one's backups for damaged | To go back, give its `recover` the `--version` of one of its own |
+| A name's first table gets `NAME~<id>` if `STORE/NAME` holds another table or backups | Write to the table's `location` |
+| A keyed drop or rename that got `not_found` keeps that answer | Give a new attempt a new key |
+
+#### Requests and clients
+
+| Change | What to do |
+| --- | --- |
+| A commit's `operation` decides nothing. History and the feed give its `kind`, `guarded` and `effect` | For pre- and postimages in the feed, an update of your own states an empty `mergeKey`. Upgrade Spark's connector and the command too, or their updates show as deletes and inserts |
+| A table's `isolation=serializable` binds every write that changes rows after a read | Expect conflicts with appends in row commands too. `isolation=default` no longer weakens it |
+| A key that came with no position and no `Ledgerline-Sent-Ms` is remembered for good, with its body | To make the same commit, restore or alteration again, use a new key |
+| A keyed restore or alteration that got `not_found` or `bad_request` keeps that answer | Give a new attempt a new key |
+| A merge's conflict is repeated, and a key opens one merge | To try anew, send a new `Idempotency-Key` |
+| An epoch that a token of another name has used conflicts, instead of being skipped. A token without a name skips no named one's batch | Keep a token's `name=` when you rotate it, and give it one only between batches |
+| `update` and `restore --timestamp` or `--tag` need a coordinator of 0.4.0 | Upgrade coordinators first |
+| A key set that an earlier release made on a `float` or `double` column is refused | Finish merges that use one before upgrading, and send its keys again afterwards |
+| Python refuses to write to S3 while `LEDGERLINE_S3_SSE` is set, which it used to ignore | Make that encryption the bucket's default, and unset the variable for Python |
+
+#### Spark
+
+| Change | What to do |
+| --- | --- |
+| Spark refuses a frame's `insertInto` on a temporary view, read options on a view, and `DELETE` through a view that filters or changes rows | Name the table, or use `writeTo` |
+| A Spark application that has read or copied a table, also by time travel, a stream or a feed without a stated end, gets `conflict` if it overwrites it from files, another table or a frame of its own after another writer's commit. For a collected copy, its own commits count too | Read it again, or state `readVersion = none` |
+| An epoch that was committed without a fingerprint matches only the fingerprint `none` | Upgrade the Spark connector with the coordinators. Let a stream of a release before 0.3 end its batch first |
+| Spark's frames and caches end when a column is renamed, dropped or widened | Make them anew |
+| Spark stores an existing `CHAR(n)` column without its padding | Run `UPDATE t SET c = c` in Spark once, so that other engines match its old values too |
+| A commit that brings a removed file back stops a Spark stream | Set `skipChangeCommits` |
+| Spark refuses to write text that is not UTF-8 | Use `decode` or `make_valid_utf8` |
+| Spark refuses to write a map with a key twice | Set `spark.sql.mapKeyDedupPolicy = LAST_WIN` and write `map_from_entries(map_entries(m))` |
+| Spark guards SQL variables and `observe()` of the target as it does collected rows | After the conflict, repeat the read, or state `readVersion` |
+| The Java client's `FileChange.key()` gives paths | Take each path's only name for a top-level column |
+| An overwrite that unites a few fresh rows of its target with files of unknown origin is guarded | If those files are unrelated, state `readVersion = none` |
+| Spark refuses read options on the name of a `WITH` query | State them on the table |
+
+#### Iceberg and Delta
+
+| Change | What to do |
+| --- | --- |
+| A final refusal of an Iceberg append says "This request will never land", and allows no deletion. Java gets `IllegalArgumentException`, or `CommitStateUnknownException` for a conflict | Match the new sentence, and leave the files to vacuum |
+| PyIceberg's append of an empty list or map of structs is refused, and so is its read of a null one | If none was null, set the snapshot property `ledgerline.no-null-lists=true`. Otherwise use Ledgerline's Python package |
+| PyIceberg is refused a filter on an earlier snapshot by a name that meant another column then | Load `table@VERSION` |
+| An Iceberg scan that names no snapshot is refused if its cookie was dropped | Have the proxy keep cookies and the path |
+| Iceberg's Java client gets a token for each table that it loads | Have a gateway that checks bearer tokens pass on those that begin with `ledgerline-derived~` |
+| Iceberg's manifests must be plain or deflated | Nothing, unless a writer forces another codec |
+| A PyIceberg table whose loaded version has expired may fail to append, on a missing `versions-….avro` | Call `refresh()` first |
+| PyIceberg's `scan().count()` is refused on a table with a null list of structs | Select another column: `scan(selected_fields=("id",)).count()` |
+| A Java writer's second `commit()` of a landed append may get `CommitStateUnknownException` once another writer has committed | If it says that the append has landed, go on |
+| A fixed `header.Cookie` in PyIceberg hides the catalog's cookies, so scans without a snapshot are refused | Remove it, or give each scan a snapshot id |
+| PyIceberg is refused a negated comparison under `OR` if a file lacks that column, and a number that it would misjudge in a narrower file | Add `IS NOT NULL` or `IS NULL` as the refusal says, or filter after the scan |
+| A renamed table's old name is not free while the table takes Iceberg's appends | Stop any Kafka Connect sink once its records have arrived, and set `iceberg.appends=false` on the renamed table until the name is taken |
+| `recover --replace` of a sound table that takes Iceberg's appends gets `conflict` | Stop any sink, pass `--discard TABLE_ID`, and set the sink's offsets back |
+| PyIceberg reads small files under a table's `_staging/` for some filters on floats | Let it read that folder |
+| An import keeps a hard link to each data file, or a copy on S3 and across mounts | Run `import` once more for each imported table. It makes those even if it is then refused. Allow time and room for copies, or pass `--no-copies` and stop Delta's `VACUUM` |
+| An export is closed to Polars or delta-rs where they would misread dropped fields, reused names, vectors or milliseconds. Some such logs need a reader that knows `variantShredding` | Follow the export's notice, which names the file to rewrite or the column to rename |
+| An export refuses a decimal that was widened beyond its file's integer, and a file whose footer may hide a NaN, as pyarrow's do | Rewrite the named file |
+| Polars and delta-rs's Arrow reader and writer refuse an export with a null partition | Give those rows a partition value, or read with Spark, Kernel or `QueryBuilder` |
+| An Iceberg append of text that is not UTF-8 is refused | Convert the text |
+| An import refuses a partition time that its zone repeats or skips, and an empty commit file | Rewrite the partition in Delta, or repair the log |
+| An export with any deletion vector is closed to delta-rs, Polars and releases of Delta without `variantShredding` | Read it with Delta 4.4's Spark or Kernel, or rewrite the files with vectors first |
+
+#### Commands and files
+
+| Change | What to do |
+| --- | --- |
+| A CSV title that could be a row is refused | Add `--title-rows N` |
+| A CSV row that is labelled as a total and holds a sum is refused, as is a last row of two or more sums under any label. `query` quotes such a row's label | Add `--total-rows skip` or `keep` |
+| Compared with a `float`, `1e-1` means what `0.1` does. A number that no `double` can equal is refused | Write `::DOUBLE` after it |
+| The row commands refuse a file that fails its page checksums, or one of Ledgerline's with another size than was committed | Put it back from a backup, or commit its true size |
+| Another file in the place of one that this release wrote gets `corrupt` | After replacing a file, commit its path again with another size or `modificationTime` |
+| A blank line at the end of a CSV file of one column is refused, since it may be a null | Add `--empty-rows skip` or `keep` |
+| The commands compare a `float` with a whole or decimal column exactly | Cast the column to `FLOAT` to round it |
+| `yy` reads only up to next year | Write `yy{2000}`, or another first year |
+| `verify --data` gives a notice, and no failure, for a column in another letter case | Read the notices |
+| A row command whose merge was abandoned exits with 3, not 2 | Adjust scripts that test for 2 |
+| A `TIMESTAMP` literal with an offset is refused, and so is a quoted value that a comparison would change | Write `TIMESTAMPTZ`, or follow the message |
+| `--newest-by` refuses text in a form that may not sort. An option's `__v` no longer means the column `v` | Add `--date-format`, or spell the column as the table does |
+
+### Fixed
+
+[The journal](bugs/README.md#fixed-with-format-4) has each bug. The worst were these:
+
+- A request that landed twice could give two commits one version, or delete a live file. A lost last commit went unnoticed, and wrong clocks expired retained versions.
+- `recover` dropped acknowledged commits or took the wrong source, and some backups succeeded without being recoverable.
+- Writes that had landed were called unwritten, and refused merges and drops could land later. Iceberg's writers were told to delete committed files.
+- In Spark, `DELETE` through a filtered view could empty the table, and stated guards were ignored. After a checkpoint, a repeated task could lose and double rows.
+- A damaged local disk could spoil an acknowledged commit or an index.
+- Commands dropped rows that looked like titles, and literals' offsets. `--newest-by` could keep the older row.
+- After a column was renamed, dropped or widened, caches, key sets, old snapshots and exports gave wrong rows.
+- Packing, large key sets and a damaged Iceberg manifest could end a coordinator.
+
+## 0.3.0 with format 3 (70efe6d1)
+
+This release writes format 3, and states its [fault model](../docs/promises.md#the-fault-model).
+
+### Upgrade steps
+
+Stop all coordinators and workers, then start the new ones. Upgrade Spark's bundle with them, and the commands and Java clients afterwards.
+Tables of formats 1 and 2 open in place, and no run is rewritten. Once a table has been taken over, earlier releases refuse it.
+
+#### Stores
+
+| Change | What to do |
+| --- | --- |
+| `STORE/_catalog/` names each table's log, which lies at the table's `logLocation` | Give coordinators access to it, and copy it with a whole store. Programs that write runs use `logLocation` |
+| Only a name's first table lies in `STORE/TABLE/`. Later and recovered ones lie in `STORE/TABLE~<id>/` | Take the folder from `location`, also in scripts that copy it: `STORE/TABLE/` may be an earlier table's. Let access policies for `TABLE/` cover `TABLE~*` |
+| A dropped table's folder is neither cleaned up nor used again | Remove it when you no longer need it |
+| A folder that is copied into a store is not served. One that is copied over a served table, or removed, stops that table with `corrupt` | Use [`backup` and `recover`](../docs/backup.md). `recover --from` also takes copies that were made by hand, and a bucket that was set back |
+| The project's clients send back the [position](../docs/api.md#positions) that they have seen, and get `corrupt` if the log lacks it | Restart them after setting a table back by hand. Plain HTTP callers should send the position too; the time headers still work |
+| An AWS profile whose credentials fail is no longer replaced by the machine's role | Remove those credentials from the profile |
+| A process deletes at most 2,000 keys a second from a bucket, so that commits are not throttled | Allow vacuum nine minutes for a million files |
+| A step of the clock under a running coordinator is ignored | If the new time is the right one and the store has no clock, restart the coordinator |
+| Slots are written without a condition, and small ones twice where the store's times vary | Exempt `*/_ledgerline/*log/*` from a bucket policy that demands `If-None-Match`. Expect up to two thirds more PUTs |
+| An older copy that is put back in place is not served, even after a restart | Run `recover TABLE --from STORE --replace` |
+| Column indexes are stored beside their runs, at 30 to 70 bytes a row and column. Statistics take up to a tenth more | Allow for that in the store and, on S3, in `--spill-cap`. A read-only store gets no new indexes |
+| Vacuum forgets a deleted path after a day. A later add that may be such a path must have its file, or it is a `conflict` | Store files before you commit them. To skip the look, or to commit paths without files, state `storedAfter` |
+| Idle tables sleep, so their damage is found at their next request. Among over 100 tables, none is opened ahead of need | Run `verify` on tables that are seldom read |
+| Coordinators read from each other's disks, and a new one warms up before it is ready | Reload `ops/alerts.yml`. Point load balancers at `/ready`, and wait for it between the machines of a rolling restart |
+
+#### Requests and clients
+
+| Change | What to do |
+| --- | --- |
+| `keys` in an add is read and believed, and a near miss such as `Keys` is refused | Rename a private field of that name |
+| A plan's files are no longer in the order of paths within a run | Sort them if you need an order |
+| A planned `DataFile.partitionValues()` is unmodifiable | Copy it to change it |
+| `explain` counts `indexesUsed` by runs | Adjust what reads it |
+| A lease can be of any background job's `kind` | Leave kinds that your program does not know |
+| The Java and Python clients also use the store's other coordinators, unless they are behind a proxy | In Java, `discover(false)` keeps to the given URLs |
+| Columns can be [renamed and dropped](../docs/altering.md) | Before you do that, make your own writers use physical names and state `schemaVersion`. Once a name is reused, adds without it are refused |
+| The Iceberg catalog refuses a change that is no append with 400, not 403 | Adjust what reads the status |
+
+#### Spark
+
+The connector has one [rule for transactions](../docs/spark.md#transactions). Each new `conflict` commits nothing and names the way on.
+
+| Change | What to do |
+| --- | --- |
+| A `MERGE`, `UPDATE` or `DELETE` from a checkpoint, cache or RDD of its target gets `conflict` if it would rewrite rows written since, unless it is a plain upsert | Read the table in the statement itself, or set `readVersion` to `none` to act on all present rows |
+| An append of checkpointed rows that were chosen by what the target lacks, as by an outer join, gets `conflict` after any insert | Insert absent keys with `MERGE`, or in one `INSERT` |
+| After a program has collected a table's rows, more statements from its own frames get `conflict`, and so can a literal `NOT IN` list | Repeat the read, or state the `readVersion` that the rows came from, or `none` if they are unrelated |
+| A collected list stays guarded past a write and a repeated read, and against the program's own SQL changes | Retry the round after a `conflict`, or state `readVersion` |
+| A stream whose checkpoint was set back fails. A set-back by one batch is seen once the stream has committed with this release | Start it with a new checkpoint, or restore the table to match |
+| Unknown read options, and unknown `spark.ledgerline.*` settings, are refused | Remove them; they had no effect |
+
+#### Commands and files
+
+| Change | What to do |
+| --- | --- |
+| A CSV row without any value, such as `,,`, is refused, since it may be padding or a row of nulls | Add `--empty-rows skip` or `keep` |
+| A repeat of the header that the columns could hold is refused | Add `--repeated-headers skip` for joined files |
+| Between tabs or bars, a quoted cell whose lines could all be rows is refused, now also if it looks like a stack trace | Add `--quotes doubled` for one cell, or `--quotes none` for rows |
+| UTF-16 and UTF-32 without a byte order mark are not guessed | Add `--encoding` |
+| Parquet durations become seconds in a `decimal(28,9)`. Periods, intervals and extension types with parameters are refused | Add `--stored-types` to keep the bare numbers or bytes. Check existing columns of durations for mixed units |
+| An unquoted column name with a dot is refused, and quotes are no longer part of a name | Write `'"a.b" long'` |
+| A command that the store refuses for good exits with 7 (rights) or 2 (bucket, region), not 5 | Stop repeating it, and follow its message |
+| `append` and `optimize` exit with 6, not 4, if a new file is gone after an unanswered attempt | Look at the history before you run it again |
+| `optimize` exits with 4 if it packed nothing because other work held the files | Run it again later |
+| Data files carry field ids, so `--register` refuses a file that was written for a table with other ids | `append` it |
+| Iceberg's schema ids have changed | Call `refresh()` on loaded tables |
+| `count(*)` in `query` and Spark believes `numRecords`, and does not notice a missing file | Use `verify --data` for that |
+| `query` gives rows in any order unless it has `ORDER BY`, and reports the files that it read | Add `ORDER BY` if you page with `OFFSET` |
+| Workers take the tasks of `merge` only from a command of their own release | Upgrade them together |
+| Java: `Query.MAX_FILES` is gone. `TableInfo`, `TableDefinition`, `TableChange`, `CommitOptions`, `CommitInfo`, `MergeRequest`, `DataFile` and `RewriteReport` have more components, and `core.parquet` is the module `ledgerline-parquet` | Recompile |
+| `check/run` and `peers/compare` lie under `verification/`, and the manual has new pages | Change the paths |
+| `examples/python` is gone | Copies of it keep working. To move to the [package](../docs/python.md), replace `write_file` and `commit` with `table.append(rows)`, and `plan` with `table.scan(where)` |
+
+### New
+
+- [Key columns](../docs/keys.md): plans and merges read only the files that hold their keys, and merges of different keys do not conflict.
+- Stored column indexes, and `indexColumns` to declare them. Existing tables gain them in the background.
+- `statsColumns` names the statistics that a plan wants. The clients read [compact Arrow plans](../docs/api.md#compact-plans).
+- [Upkeep](../docs/upkeep.md) that runs itself: workers pack and sort small files, and the table is vacuumed.
+- [Conditional merges](../docs/rows.md#merge-and-delete), `--newest-by`, and `update`.
+- [Changes of a table](../docs/altering.md) without rewriting files: rename, drop and widen columns, add nested fields, rename the table, and tag versions.
+- [Deletion vectors](../docs/deletion-vectors.md), as a table setting. Upgrade all readers before you turn it on; others are refused.
+- A [feed of changed rows](../docs/changed-rows.md) for any table, from the command line, Python and Spark.
+- [Tokens](../docs/operations.md#security) that are limited to some tables or to appends, and named in the history.
+- [Appends](../docs/iceberg.md#appending) from stock Kafka Connect, Flink, PyIceberg and Spark through the Iceberg catalog.
+- A read-only [connector for Trino](../docs/trino.md) 483.
+- Spark's `readStream`. Counts come from the log, `LIMIT` stops early, and `query` streams any number of files.
+- Coordinators share their disks as one cache, and spread busy tables among them.
+- `backup` and `recover`, on directories and S3, while the table is in use.
+- A typed [Python package](../docs/python.md), `ledgerline`. It appends Arrow tables and DataFrames exactly once, and reads any version, the history and the changes.
+- Spark's `serializable` and `readVersion`.
+- Profiles of `aws sso login`, and server-side encryption with `LEDGERLINE_S3_SSE`.
+- Table properties: `properties` in `PUT` and `PATCH`, and `--property` for `create` and `alter`.
+- [Checksums and field ids](../docs/data-files.md) in every data file that Ledgerline writes.
+- `append` and `merge` read Spark's CSV (`--quotes backslash`), epoch times (`--date-format epoch-millis` and others), times of day, and text in `.zst`, `.bz2`, `.xz` and `.deflate`.
+
+### Fixed
+
+- Restored, copied and reused folders lost commits and files. A held-up write could land twice, a lost tail went unnoticed, and a clock that was set ahead expired versions.
+- Spark lost or doubled rows that it had read earlier, skipped rows under `<>`, and dropped a set-back stream's rows. `DELETE FROM t`, `_file` in a condition, `listTables()` and `ADD JAR` failed.
+- CSV rows of nulls were skipped, stray quotes joined rows, and durations lost their unit.
+- A merge that had landed was reported as abandoned, and a killed one left its source for good. `optimize` gave up after a lost race, and lost the order of arrival.
+- The Iceberg catalog pruned nulls and NaN under `NOT`. Its plans opened every file.
+- Large commits waited at a sequencer that had lost its store. `query` failed for another table's fault, and on a slow link. `verify` ran out of memory on a wide table.
+- A repeated refusal did not give its reason. A write that had landed failed if it could not print its result. A successor that ended left checkpoints out.
 
 ## 0.3.0
 
