@@ -91,3 +91,5 @@ Followers that lag should take slots from each other and list less, since their 
 
 Slow members and lagging followers have been mended on one machine, with six coordinators at most, and with a slowness that the benchmark made. Do those changes bring the p99 down where sixteen members hold a sixteenth each, and are slow as real hosts make them?
 And does a cold cluster still fall behind? The same machines run the build before those changes and the one after them, in turn.
+
+**A third question**, for one machine of 32 quiet cores: a kill left a backlog with those changes, and none without them, in one run each. Did they cause it, or the successor's host?
