@@ -255,9 +255,12 @@ class LoadGeneratorTest {
 
     @Test
     void rewindingLeavesJustWhatSynthWroteAndBringsBackItsRoots() {
+        // A running coordinator could find the table, and add its fence before the listing.
+        stop();
         synthesize(new TableSpec(30_000, 10_000, 10_000, Layout.DATED, 8, 5, 16_000));
         Store metadata = Catalog.placementOf(Stores.open(store()), TABLE).logFolder(Stores.open(store()));
         List<String> written = metadata.list("", "", Integer.MAX_VALUE);
+        startWith(folder.resolve("first"));
         run(load(Removals.USUAL, 1, false));
         stop();
         metadata.delete(metadata.list("checkpoints/", "", Integer.MAX_VALUE));
