@@ -2,6 +2,7 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
@@ -103,6 +104,27 @@ class SlotCopiesTest {
         Node restarted = start("a", remote);
         restarted.append(writesFirst ? 1 : 0);
         restarted.assertCurrent();
+
+        assertThat(objects.names()).contains(lost);
+        cluster.assertDurable();
+    }
+
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    @KnownBug(value = "lost-slot-before-a-fence", failsWith = "it is missing")
+    void soIsOneThatOnlyAFenceFollows(boolean remote) {
+        Node first = start("a", remote);
+        first.append(3);
+        Node heir = start("b", remote);
+        heir.assertCurrent();
+        first.store.crash();
+        String lost = lastSlot();
+        heir.table().log().takeover().inherit(heir.table().log().head().peek(), "b");
+        heir.store.crash();
+        assertThat(lastSlot()).endsWith("/fence");
+        objects.delete(List.of(lost));
+
+        assertThatCode(start("c", remote)::assertCurrent).doesNotThrowAnyException();
 
         assertThat(objects.names()).contains(lost);
         cluster.assertDurable();
