@@ -9,6 +9,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErasureReport;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.SpareRoot;
@@ -136,6 +137,27 @@ class ErasureTest {
                 .hasMessageContaining("keeps that outcome")
                 .hasMessageNotContaining(SECRET);
         assertThatThrownBy(() -> fresh.files(At.version(version))).hasMessageContaining("erasure");
+    }
+
+    @Test
+    @KnownBug(value = "late-write-outlives-an-erasure", failsWith = "the objects that hold the value")
+    void aSlotThatLandsOnceMoreAfterwardsIsGoneWithinADay() {
+        plant();
+        String slot = traces(cluster).stream()
+                .filter(name -> name.contains("/log/"))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = cluster.store.objects().read(slot);
+        erase(node);
+        cluster.clock.advance(Duration.ofMinutes(10));
+        node.ledger.tidy();
+
+        cluster.store.objects().create(slot, ByteBuffer.wrap(bytes));
+        assertThat(node.files(At.newest())).isEqualTo(cluster.model.newest());
+        cluster.clock.advance(Duration.ofDays(1));
+        node.ledger.tidy();
+
+        assertThat(traces(cluster)).as("the objects that hold the value").isEmpty();
     }
 
     @Test
