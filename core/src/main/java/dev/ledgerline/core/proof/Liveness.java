@@ -32,7 +32,9 @@ public final class Liveness {
     private final Tenures tenures;
     private final Supplier<TableState> served;
     private volatile @Nullable Tenure lastTenure;
-    private volatile @Nullable Term gone;
+
+    /** The latest term that was found gone, and so all before it. A write's outcome rests on this, so it never goes back. */
+    private volatile Entry.@Nullable Fence gone;
 
     /** @param served the newest state that this process may serve */
     public Liveness(Log log, Tenures tenures, Supplier<TableState> served) {
@@ -48,12 +50,17 @@ public final class Liveness {
 
     /** Reads nothing. */
     public boolean isGone(Entry.Fence term) {
-        return term.asTerm().equals(gone)
+        Entry.Fence latest = gone;
+        return (latest != null
+                        && (term.ordinal() < latest.ordinal() || term.asTerm().equals(latest.asTerm())))
                 || (term.tenure() != null && !tenureOf(term.asTerm()).holds(term.term()));
     }
 
-    public void noteGone(Entry.Fence term) {
-        gone = term.asTerm();
+    public synchronized void noteGone(Entry.Fence term) {
+        Entry.Fence latest = gone;
+        if (latest == null || term.ordinal() >= latest.ordinal()) {
+            gone = term;
+        }
     }
 
     /** Asks the store, unless the term is known to be gone. */

@@ -13,6 +13,7 @@ import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.state.TableState;
+import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
 import dev.ledgerline.core.sequence.Sequencer;
 import dev.ledgerline.core.sequence.TableLog;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,41 @@ class TakeoverRacesTest {
                 assertThat(versionAt(commit.time().plusMillis(500))).isEqualTo(commit.version());
                 assertThat(versionAt(commit.time().minusMillis(1))).isEqualTo(commit.version() - 1);
             }
+        }
+    }
+
+    @Test
+    void aLateCheckOfAnOlderTermDoesNotGetALeftOutSlotConfirmed() {
+        int steps = 0;
+        while (checksAnOlderTermAfter(steps)) {
+            steps++;
+        }
+        assertThat(steps).isGreaterThan(10);
+    }
+
+    /**
+     * The sequencer is deposed twice, the second time unawares. Amid its next commit, it checks its first term, as a stalled
+     * write of that would. Returns false if the commit takes fewer steps.
+     */
+    private boolean checksAnOlderTermAfter(int steps) {
+        try (Cluster own = new Cluster(Cluster.DEFINITION, isOldStore)) {
+            Cluster.Node twice = own.startRemote("twice");
+            Cluster.Node rival = own.startRemote("rival");
+            twice.append(1);
+            Head head = twice.table().log().head();
+            Entry.Fence older = head.peek().sequencer();
+            Stream.of(rival, twice, rival).forEach(node -> TableFixture.takeOver(node.table()));
+            rival.append(1);
+            List<Boolean> checks = new ArrayList<>();
+            twice.store.at(steps, step -> true, () -> checks.add(head.liveness().lasts(older)));
+
+            long version = sendUnread(twice, Edit.add("acknowledged", 1), CommitOptions.NONE);
+
+            assertThat(rival.files(At.version(version)))
+                    .as("the acknowledged version, after %d steps", steps)
+                    .containsKey("acknowledged");
+            assertThat(checks).doesNotContain(true);
+            return !checks.isEmpty();
         }
     }
 
