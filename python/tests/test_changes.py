@@ -305,8 +305,9 @@ class ChangesTest(WithWorker):
         link = f"_staging/source-{uuid.uuid4()}.parquet"
         (self.location(own) / link).symlink_to(secret)
         for source in (str(secret), f"../payroll/{others.files()[0].path}", link):
-            with mock.patch("ledgerline._statement._staged", return_value=contextlib.nullcontext(source)):
-                self.assertRaisesRegex(ledgerline.LedgerlineError, "staged|link", table.merge, loads(), "id")
+            with mock.patch("ledgerline._statement._stored", return_value=contextlib.nullcontext(source)):
+                refusals = (BadRequestError, ledgerline.ForbiddenError)
+                self.assertRaisesRegex(refusals, "staged|link", table.merge, loads(), "id")
 
         for token, name in ((rig.TEAM_TOKEN, others.name), (rig.TOKENS["read"], own.name)):
             routes = ledgerline._routes.TableRoutes(ledgerline.connect(self.url, token=token)._transport, name)
