@@ -50,6 +50,20 @@ A model reviewer, which wrote none of these changes, read them.
 | 828f9834, `erase` rewrites every file with a vector | Sound. A file that is too large to be packed is taken only because its plan has no statistics, which no test showed; `EraseTest.alsoFromAFileThatIsTooLargeToBePacked` does. By reading: if commits come steadily and the retention is shorter than one pass, history cannot rule a restore out, so `erase` ends with `conflict` and blames restores. It never reports a false success |
 | 6447cb66, the model accepts an error of Delta on Spark | The error is Spark's, and gives no wrong row. But it was accepted for any read after any widening, and no test held the known issue. It now needs a number in a filter on a decimal, and `ChangedTablesExportTest` has an expected failure |
 
+Another model reviewer, which wrote none of them, read every change to an existing test from dd3b8fbe to 9dcd9b0e. Only the first row became weaker. No fault test's limits, timing, workload or seed changed.
+
+| Change | Verdict |
+| --- | --- |
+| 8dd57881, the model accepts two refusals | Weaker, for errors only: no wrong row can pass. Polars may now fail on a `byte` or `short` column after any append through Iceberg, which is a known issue. PyIceberg's refusal must name a column that the filter negates, but the model does not check that a file lacks it |
+| 9d439150, `TakeoverRacesTest` and the model's Delta on Spark | Stricter, as the table above says |
+| 28b92567, `FeedRacesTest` | One case is stricter. In format 5 the other now reads a store that says it is full, where any failure of a create would do. That follows the product, and a new case covers the other failures |
+| 6a8370e0, `FolderImportTest` | Stricter: it also reads by the plan from before the replacement. It no longer asks that plans name the originals, which they no longer do |
+| 9e2007c5, the script of a killed delete | The same assertion. Its two days now pass for the uptime too, as the promise on directories requires |
+| `TutorialTest` | Stricter: it runs the README's commands too |
+| `Bench`, `SharedDisksTest`, the benchmark's `slow` | As strict. What is new is off for the earlier cases, and `slow` has the same times |
+| `DigestTest`, `AppendTest`, `MembersTest`, `ManyTablesTest`, and the tests of runs | As strict. Only names and calls changed. Of cb9f2973, only the changed words were compared |
+| `SlotCopiesTest` | Changed and changed back |
+
 ## The model test
 
 It excuses an error only by its text, and compares whole reads exactly. But a pass shows less than it seems to:

@@ -86,6 +86,7 @@ The [known issues](../../docs/known-issues.md) say what is left of each.
 - [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
 - [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md)
 - [Commits backed up without recovering at 600M files](commits-backed-up-at-600m-files.md)
+- [A follower waits too long, or asks too often, for an overdue slot](waits-for-overdue-slots.md)
 - [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
@@ -146,6 +147,7 @@ None of these has a test. They come on top of the known issues that have no link
 
 ## Fixed since 0.4.0
 
+- [A deposed sequencer acknowledged a commit that the next fence had left out](older-term-hid-a-later-ones-end.md)
 - [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)
 - [Reads waited for a slot that was later than its copy](reads-wait-for-a-late-slot.md)
 - [An unreadable spill was called a defect](unreadable-spill-is-called-a-defect.md)

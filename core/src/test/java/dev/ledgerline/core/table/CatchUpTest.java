@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -11,6 +12,7 @@ import dev.ledgerline.core.table.Model.Edit;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -117,19 +119,7 @@ class CatchUpTest {
 
     @Test
     void slotsThatHaveLeftTheSequencersMemoryComeFromItsDisk() {
-        Cluster.Node leader = cluster.startFarAway("leader");
-        TableFixture.takeOver(leader.table());
-        Cluster.Node follower = cluster.startRemote("follower");
-        follower.version();
-        follower.version();
-        Random random = new Random(1);
-        for (int commit = 0; commit < 240; commit++) {
-            Map<String, Long> adds = new HashMap<>();
-            for (int file = 0; file < 60; file++) {
-                adds.put(new BigInteger(4000, random).toString(36), 1L);
-            }
-            leader.send(new Edit(adds, Set.of()), CommitOptions.NONE);
-        }
+        Cluster.Node follower = severalAnswersBehind(cluster.startFarAway("leader"));
         List<StoreStep> steps = follower.store.recordSteps();
         AtomicInteger questions = new AtomicInteger();
         follower.feedLink = delivery -> {
@@ -141,6 +131,58 @@ class CatchUpTest {
 
         assertThat(steps).noneMatch(Kind.LIST.of("")).noneMatch(Kind.READ.of("log/"));
         assertThat(questions).hasValueBetween(2, 4);
+    }
+
+    @Test
+    @KnownBug(value = "waits-for-overdue-slots", failsWith = "questions to the sequencer")
+    void aFollowerStopsAskingOnceTheSlotThatItWasToldOfIsOverdue() {
+        Cluster.Node leader = cluster.startFarAway("leader");
+        Cluster.Node follower = severalAnswersBehind(leader);
+        AtomicInteger questions = new AtomicInteger();
+        follower.feedLink = delivery -> {
+            byte[] answer = questions.incrementAndGet() > 1000 ? new byte[0] : delivery.arrive();
+            if (questions.get() == 1) {
+                cluster.clock.advance(Duration.ofSeconds(2));
+            }
+            return answer;
+        };
+        leader.pauseAt(Kind.CREATED.of("log/"), () -> {
+            // The sequencer serves the slot before it has confirmed it.
+            leader.table().log().head().probe();
+            assertThat(follower.version()).isEqualTo(241);
+        });
+
+        leader.send(Edit.add("unconfirmed", 1), CommitOptions.NONE);
+
+        assertThat(questions).as("questions to the sequencer").hasValueBetween(2, 10);
+    }
+
+    @Test
+    @KnownBug(value = "waits-for-overdue-slots", failsWith = "the read's wait")
+    void aReadDoesNotGoOnWaitingForTheOverdueSlotOfASequencerThatHasDied() {
+        Cluster.Node follower = following();
+        sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
+            cluster.clock.advance(Duration.ofSeconds(2));
+            follower.table().log().head().keepUp();
+        });
+        sequencer.append(1);
+        List<Duration> waits = new ArrayList<>();
+        sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {
+            cluster.clock.advance(Duration.ofSeconds(2));
+            follower.feedLink = last -> {
+                follower.feedLink = dead -> new byte[0];
+                follower.proofLink = follower.feedLink;
+                follower.suspects.add("sequencer");
+                return last.arrive();
+            };
+            long startNanos = cluster.clock.nanoTime();
+            assertThat(follower.version()).isGreaterThanOrEqualTo(2);
+            waits.add(Duration.ofNanos(cluster.clock.nanoTime() - startNanos));
+        });
+
+        sequencer.append(1);
+
+        assertThat(waits.get(0)).as("the read's wait").isLessThan(Duration.ofSeconds(3));
     }
 
     @Test
@@ -218,6 +260,22 @@ class CatchUpTest {
         Cluster.Node follower = cluster.startRemote("follower");
         follower.assertCurrent();
         follower.assertCurrent();
+        return follower;
+    }
+
+    private Cluster.Node severalAnswersBehind(Cluster.Node leader) {
+        TableFixture.takeOver(leader.table());
+        Cluster.Node follower = cluster.startRemote("follower");
+        follower.version();
+        follower.version();
+        Random random = new Random(1);
+        for (int commit = 0; commit < 240; commit++) {
+            Map<String, Long> adds = new HashMap<>();
+            for (int file = 0; file < 60; file++) {
+                adds.put(new BigInteger(4000, random).toString(36), 1L);
+            }
+            leader.send(new Edit(adds, Set.of()), CommitOptions.NONE);
+        }
         return follower;
     }
 
