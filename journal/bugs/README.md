@@ -72,6 +72,7 @@ The [known issues](../../docs/known-issues.md) say what is left of each.
 - [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
 - [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
+- [A slot that lands again can hide that its log's folder was removed](doubled-slot-hides-a-removed-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
 - [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
 - [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)

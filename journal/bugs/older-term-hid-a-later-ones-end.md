@@ -17,3 +17,6 @@ In format 5 the tenure's records remember the end too.
 | Remember every term | Grows with each takeover |
 
 **Test** `TakeoverRacesTest.aLateCheckOfAnOlderTermDoesNotGetALeftOutSlotConfirmed` puts the older check before each step of the commit. Without the fix it fails in format 4 alone.
+
+**Afterwards** the build's 137 seeds passed, and 2453 new ones from 10000 on were run, 1474 of them on a store of format 4. Two failed. Seed 10765 found [another bug](doubled-slot-hides-a-removed-folder.md).
+Seed 10014 is the test's own: a run that it had cut short was whole again, byte for byte, and `Damage` allows for that only after a delete.

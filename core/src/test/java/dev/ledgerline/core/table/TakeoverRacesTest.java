@@ -3,11 +3,13 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -153,6 +155,30 @@ class TakeoverRacesTest {
                     .containsKey("acknowledged");
             assertThat(checks).doesNotContain(true);
             return !checks.isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "doubled-slot-hides-a-removed-folder", failsWith = "the commit into a removed folder")
+    void aLastSlotThatLandsAgainDoesNotHideThatItsFolderWasRemoved() {
+        try (Cluster own = new Cluster(Cluster.DEFINITION.withCheckpointInterval(100), isOldStore)) {
+            Cluster.Node next = own.startRemote("next");
+            own.startRemote("first").append(2);
+            next.assertCurrent();
+            String last = own.logFolder()
+                    + own.slotName(next.table().log().head().peek().slot());
+            own.store
+                    .objects()
+                    .delete(own.objects("").stream()
+                            .filter(name -> !name.equals(last))
+                            .toList());
+
+            Throwable refusal = catchThrowable(() -> {
+                TableFixture.takeOver(next.table());
+                sendUnread(next, Edit.add("late", 1), CommitOptions.NONE);
+            });
+
+            assertThat(refusal).as("the commit into a removed folder").isInstanceOf(LedgerlineException.class);
         }
     }
 
