@@ -19,6 +19,7 @@ from rig import NEW, Rig, free_port, main, stop
 VARIABLES = {1: "LEDGERLINE_OLD", 2: "LEDGERLINE_FORMAT_2", 3: "LEDGERLINE_FORMAT_3", 4: "LEDGERLINE_FORMAT_4"}
 FORMATS = [int(number) for number in sys.argv[1].split(",")]
 S3 = "--s3" in sys.argv
+READS_VECTORS = {"Ledgerline-Features": "deletion-vectors"}
 CONDITIONS = ("", "&where=id%20%3D%203", "&where=id%20%3E%202500")
 
 
@@ -78,12 +79,15 @@ class Trial:
         return self.rows(table, [version])[version]
 
     def plan(self, table: str, query: str) -> Any:
-        plan = self.rig.plan(table, query)
+        plan = self.rig.plan(table, query, READS_VECTORS)
+        assert isinstance(plan, dict), f"the plan {table}{query} got {plan}"
         fields = ("size", "partitionValues", "stats", "deletionVector")
-        return {path: [add.get(f) for f in fields] for path, add in plan.items()} if isinstance(plan, dict) else plan
+        return {path: [add.get(f) for f in fields] for path, add in plan.items()}
 
     def actions(self, table: str, version: int) -> list:
-        _, text = self.rig.http("GET", f"{table}/changes?from={version - 1}&to={version}", quiet=True)
+        route = f"{table}/changes?from={version - 1}&to={version}"
+        status, text = self.rig.http("GET", route, headers=READS_VECTORS, quiet=True)
+        assert status == 200, text
         lines = [json.loads(line) for line in text.splitlines()]
         return sorted((kind, line[kind]["path"]) for line in lines for kind in ("add", "remove") if kind in line)
 
@@ -100,7 +104,6 @@ class Trial:
                 now[table, v, "actions"] = self.actions(table, v) if v else []
             if table in self.real:
                 now |= {(table, v, "rows"): rows for v, rows in self.rows(table, versions).items()}
-        assert not any(isinstance(answer, int) for answer in now.values()), "a plan was refused"
         assert all(now[table, 1, "actions"] for table in self.synthetic) and any(key[2] == "rows" for key in now)
         for key, wanted in self.served.items():
             self.expect((when, *key), now.get(key), wanted)
