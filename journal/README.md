@@ -187,6 +187,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 ## Testing
 
 - [How far 0.5.0 has been checked](checks-of-0.5.0.md)
+- [Do the old bugs stay fixed in 0.5.0?](old-bugs-at-0.5.0.md)
 - [How far 0.4.0 has been checked](checks-of-0.4.0.md)
 - [Finding races by simulation](simulation.md)
 - [Checking every answer at 60 million files](synthetic-table.md)

@@ -1,6 +1,6 @@
 # A repeat from before the upgrade was refused for a private field `keys` or `crc32c`
 
-Fixed. Broke C3.
+Partly open. Breaks C3.
 
 **Found by** the author, as a lead (`verification/finds/core/71`). An independent model tester found that the first fix left that script failing.
 
@@ -13,7 +13,7 @@ Once `crc32c` had a meaning, a commit of format 3 with such a field fared alike.
 The first fix went by the receipt, which shows formats 1 and 2 only if it was saved in a run or a root. One from a later slot looks like format 3's.
 So the table's features now decide too: a field that landed has left its feature.
 
-**What stays.** For such a receipt, the repeat is still refused if the table has since had real keys or checksums. The refusal names the version that has the key.
+**What stays.** For such a receipt, the repeat is still refused if the table has since had real keys or checksums. The refusal names the version that has the key, and nothing lands twice. It can happen only within `keyRetention` of the upgrade. `ReleasedTablesTest.soItIsOnceTheTableHasRealKeys` shows it, as an expected failure.
 
 **Tests.** `ReleasedTablesTest.aRepeatIsKnownThoughItHasAPrivateFieldNamedKeys` and `StoredTablesTest.aRepeatOfFormatThreeIsKnownThoughItHasAPrivateFieldNamedCrc32c`.
 
