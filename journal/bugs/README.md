@@ -106,6 +106,7 @@ The [known issues](../../docs/known-issues.md) say what is left of each.
 - [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md)
 - [PyIceberg took a null list of structs for an empty one](pyiceberg-null-lists.md)
 - [Delta's readers missed rows of a widened decimal, or failed on it](export-narrower-types.md)
+- [A repeat from before the upgrade can be refused for a private field `keys` or `crc32c`](private-keys-spoiled-an-old-repeat.md)
 
 ## Limits that have no fix
 
@@ -289,7 +290,6 @@ Names such as `admin/26` and `J6` in these files are those of the list of bugs i
 - [A refused restore or alteration landed once its tag or column existed](refused-restore-landed-later.md)
 - [A rename that took effect answered `busy`](landed-rename-answered-busy.md)
 - [A renamed table's 404 told its new name to a limited token](old-name-told-a-hidden-name.md)
-- [A repeat from before the upgrade was refused for a private field `keys`](private-keys-spoiled-an-old-repeat.md)
 - [A repeat was refused after a change of columns](repeat-after-added-column.md)
 - [A repeated `recover` dropped commits if only one run went by number](recover-by-number-was-no-repeat.md)
 - [A repeated `recover` kept a damaged file of an earlier attempt](recover-kept-a-stale-copy.md)
