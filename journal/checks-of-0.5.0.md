@@ -3,7 +3,8 @@
 Model-written, by a tester that wrote none of the release's code. It recorded what clients sent and got while nodes failed, and held the record against each promise.
 It did so once during the last fixes, and again after them.
 
-No run showed a lost commit or a wrong answer. Two [smaller bugs](#what-was-found) are open.
+No run showed a lost commit or a wrong answer, and two [smaller bugs](#what-was-found) are open. **Two runs on MinIO missed the 3 s,** with up to 4.79 s when all coordinators were killed and wiped.
+The checks also [passed over a loss](#what-was-found) that the simulation found. The release's code is `aa79dd10`, which differs from `9dcd9b0e` by that fix alone.
 
 ## The promises, and how each was checked
 
@@ -18,7 +19,7 @@ No run showed a lost commit or a wrong answer. Two [smaller bugs](#what-was-foun
 | No read goes back, with either [proof](../docs/witnesses.md) | Both: every reply against all that ended before it began. Reads keep coming to paused and cut-off coordinators |
 | A request reaches one table. Creates, drops and renames have one order | Both. The storm searches for that order |
 | Merges, conflicts, restores, epochs, tags, retention and vacuum | Both: the rules of [the promises](../docs/promises.md), on tables whose versions expire during the run |
-| A half-written or damaged checkpoint is never used | Both kill coordinators amid checkpoints. The check damages local directories, and the storm, where a run says so, roots and indexes |
+| A half-written or damaged checkpoint is never used | Both kill coordinators while they write checkpoints, by chance. The check damages local directories. No run damaged a stored checkpoint |
 | A lost record of a tenure, last slot or copy is survived | The storm deletes the newest record in one of a tenure's two series, and a last slot or its copy while all coordinators are down |
 | Memory and disk stay within their limits | Both: `VmHWM`, and the size of the local directory |
 | Served again within 3 s | The check |
@@ -30,8 +31,8 @@ No run showed a lost commit or a wrong answer. Two [smaller bugs](#what-was-foun
 
 ## Do the faults still hit?
 
-The proxies counted the requests that a fault struck, of all that were sent. The storm as it was **never struck the write of a tenure's record**, and its faults "amid a takeover" waited for a marker that format 5 does not write.
-So it got 24 faults that aim at one kind of object or call: slots without their copies, copies without their slots, looks whose replies come late, one rival's record or fence, echoes of all these, witnesses' answers, releases, feeds, loans and listings. Most come with a kill, a pause or a cut.
+The proxies counted the requests that a fault struck, of all that were sent. The second pass is the runs at `9dcd9b0e`. The storm as it was **never struck the write of a tenure's record**, and its faults "amid a takeover" waited for a marker that format 5 does not write.
+So it got, bit by bit, 24 faults that aim at one kind of object or call: slots without their copies, copies without their slots, looks whose replies come late, one rival's record or fence, echoes of all these, witnesses' answers, releases, feeds, loans and listings. Most come with a kill, a pause or a cut.
 
 | Struck, of those sent | As it was, one run | First pass | Second pass |
 | --- | --- | --- | --- |
@@ -44,7 +45,7 @@ So it got 24 faults that aim at one kind of object or call: slots without their 
 
 On a directory no proxy stands before the store, so only kills, pauses, cuts between coordinators and deleted objects strike there.
 
-**Forged records.** One event of a true record was changed at a time. Each forgery that was tried was caught.
+**Forged records.** One event of a true record was changed at a time, in 31 ways over six records. Each way was caught in every record that it fitted.
 
 **Planted bugs,** in a copy of the build:
 
@@ -52,6 +53,7 @@ On a directory no proxy stands before the store, so only kills, pauses, cuts bet
 | --- | --- |
 | The look at the tenure | Caught: eight replies named versions that the feed did not confirm, and the table stopped with `corrupt` |
 | The release of the witnesses | **Not caught** in 13 faults. With three coordinators the successor is itself a witness, and declines anyway; this is inferred |
+| A witness's own look, so that it always vouches | Caught: 37 stale reads, under a fault that silences the sequencer's store just as a rival ends its term. The true build had none under the same faults |
 
 ## Runs of the storm
 
@@ -77,21 +79,35 @@ Three coordinators with 256 MiB each, unless stated. The machine's 32 cores had 
 | | 607 | directory | store | names, expiry, erasure, team, manifests | 21,670 | 75 | held |
 | | 608 | directory | store | upgrade, 60 tables, backups, rows | 14,912 | 14 | **None.** It was stopped to free the cores. The judge faults 1,460 replies, exactly those whose versions had not yet been read back |
 | | 608 | directory | store | the same, to its end | 29,898 | 33 | held |
+| `aa79dd10` | 701 | MinIO | mixed | upgrade, names | 17,450 | 29 | held |
+| | 609 | MinIO | witnesses | the fault that caught the planted witness | 9,534 | 9 | held |
 
 ## Runs of the check
 
-None has been made on the last commit yet.
+All at `aa79dd10`, one at a time and in this order, with its limits unchanged. They had 16 cores to themselves, which were idle for 16 to 18% of the time in the runs on MinIO. The other 16 were busy.
+
+| Store and options | Seed | Requests | Faults | Peak MiB | Longest wait | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| MinIO, `--upgrade-from` 0.4.0, 120 s | default | 54,800 | 3 | 241 | 0.88 s | all 29 that apply kept |
+| MinIO, `--partitions`, 170 s | 91002 | 54,249 | 27 | 242 | 3.27 s | **2 of 4,640 waits passed 3 s.** The other 33 promises kept |
+| MinIO, `--partitions`, 170 s | 70107 | 52,643 | 27 | 243 | 2.72 s | all 34 kept |
+| MinIO, `--partitions`, 170 s | 91077 | 56,029 | 27 | 244 | 2.64 s | all 34 kept |
+| the same with `--witnesses 3` | 91002 | 56,354 | 27 | 242 | 4.79 s | **3 of 4,308 waits passed 3 s.** The other 33 promises kept |
+
+All five long waits on MinIO were commits that began within half a second of the moment when all three coordinators were killed and wiped. That is [a known bug](bugs/failover-on-busy-coordinators.md), and so the three runs in a row did not all pass.
 
 ## What was found
 
 - [A late write outlives an erasure](bugs/late-write-outlives-an-erasure.md). Open. A script that aimed at it showed it, and no storm did.
 - [A lost slot before a fence is not put back](bugs/lost-slot-before-a-fence.md). Open. Later storms delete only slots that no fence follows.
+- **Missed:** [an older term hid a later one's end](bugs/older-term-hid-a-later-ones-end.md), which could lose a commit in a store of format 4. Two whole upgrades at `9dcd9b0e` held with that bug in them. So a storm that holds says little about races so narrow.
 
 ## What was not checked
 
 - Amazon's S3, a versioned bucket, a network file system, TLS, and more than one machine. So neither limit of witnesses was tried.
 - Wrong clocks, a full store, power cuts, and anything that takes an hour or a day, such as the expiry of manifests.
-- Tables of millions of files, and more than about a hundred tables.
+- Tables of much over 100,000 files, and more than about a hundred tables. Damaged roots and indexes in the store.
+- More than three coordinators. So no member was ever found slow and avoided, and no successor was a stranger to the witnesses.
 - An erasure beside backups, tags, imports, Spark or Iceberg's writers, and `backup --drop-earlier`. Few erasures finished, since commands were slow under that load. The search cannot see a value inside a compressed block of the log.
 - Manifests with delete files or bounds, and any real engine that reads them. Comments, and teams through an engine.
 - Erasure, teams and manifests during an upgrade.
