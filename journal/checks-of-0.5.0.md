@@ -84,7 +84,7 @@ Three coordinators with 256 MiB each, unless stated. The machine's 32 cores had 
 
 ## Runs of the check
 
-All at `aa79dd10`, one at a time and in this order, with its limits unchanged. They had 16 cores to themselves, which were idle for 16 to 18% of the time in the runs on MinIO. The other 16 were busy.
+All with the code of `aa79dd10`, one at a time and in this order, with its limits unchanged. They had 16 cores to themselves, which were idle for 16 to 18% of the time in the runs on MinIO. The other 16 were busy.
 
 | Store and options | Seed | Requests | Faults | Peak MiB | Longest wait | Verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -93,6 +93,7 @@ All at `aa79dd10`, one at a time and in this order, with its limits unchanged. T
 | MinIO, `--partitions`, 170 s | 70107 | 52,643 | 27 | 243 | 2.72 s | all 34 kept |
 | MinIO, `--partitions`, 170 s | 91077 | 56,029 | 27 | 244 | 2.64 s | all 34 kept |
 | the same with `--witnesses 3` | 91002 | 56,354 | 27 | 242 | 4.79 s | **3 of 4,308 waits passed 3 s.** The other 33 promises kept |
+| directory, `--partitions`, 120 s | 91002 | 46,916 | 24 | 241 | 2.02 s | all 34 kept |
 
 All five long waits on MinIO were commits that began within half a second of the moment when all three coordinators were killed and wiped. That is [a known bug](bugs/failover-on-busy-coordinators.md), and so the three runs in a row did not all pass.
 
