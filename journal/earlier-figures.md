@@ -326,3 +326,109 @@ The main job on 6M files, for 40 s after 25 s of warm-up. These are ranges over 
 | …p99 | 32 to 40 | 17 to 19 | 225 to 447 | 133 to 147 |
 | Small plans, worst class, p99 | 19 to 24 | 20 to 25 | 64 to 85 | 65 to 73 |
 | Merge of 200,000 files, s | 3.4 to 4.2 | 2.6 to 3.1 | 5.6 to 6.0 | 5.0 to 5.5 |
+
+## On the way to 0.5.0
+
+What the performance page reported at `dd3b8fbe`. A run was 100 s after 60 s of warm-up unless it says otherwise. Times are in milliseconds, and bold figures missed the targets of their day.
+
+### At `fa8a1cc0` and after it
+
+The main job's figures in later sections are from `70efe6d1` or before it, so their commits lack the [second record](cost-of-format-4.md).
+
+Three coordinators on the [distant store](../docs/performance.md#on-an-object-store), with 60M files of 12 columns. The table has entries alone, so its commits look for no files.
+These are ranges over [three runs](time-at-full-size.md) of each build, in turn. Commits have since gained [one more look](bugs/lost-record-hid-a-takeover.md), which has not been timed.
+
+| 70 s after a warm-up of 90 | `fa8a1cc0` | 0.4.0 | Target |
+| --- | --- | --- | --- |
+| Small plans, worst class, p99 | **65 to 87** | 73 to 78 | 70 |
+| Commits, p50 | **90 to 92** | 134 to 135 | 85 |
+| …p99 | 147 to 152 | 216 to 232 | 170 |
+| Older version, p99 | 84 to 126 | 107 to 151 | 150 |
+| Merge, s | **5.6 to 6.1** | 8.7 to 9.4 | 6 |
+| …its plan and commit, s | **1.8 to 1.9** | 3.4 to 4.2 | 1.5 |
+| Reads of the store a second, the merge included | **596 to 613** | 1,314 to 1,326 | 600 when calm |
+| Peak resident memory, MiB | 877 to 891 | 894 to 907 | 1,024 |
+
+At 500 commits and 200 small plans a second with three merges and 40M files, [one run](bulk-threads.md#what-it-gave) of `c0d66582` had a p99 of 106 for small plans (target 150) and 214 for commits (400), in 915 MiB. The merges took 19 to 21 s (30).
+
+At ten times the rates and 40M files, commits had caught up 5 s after a kill of the sequencer during the merges. Three coordinators on the distant store took **2,193** commits a second of 40 columns (target 3,000), and at three times their capacity answered 91% of it in time. Those are [single runs](working-a-backlog-off.md#results) of `61dbbd1f`'s changes.
+
+At the usual rates, a kill of the sequencer during the merge kept a plan waiting for 0.6 s at most, and a freeze for 0.9 (target 1). With 40 columns the merge took **6.9 s** on the distant store (24M files; target 6) and **4.4** on a directory (60M; 4). Those are single runs.
+
+On a directory with 60M files of 40 columns, in [single runs](a-plans-roofline.md#at-full-size-on-a-directory) of 50 s, small plans had a p99 of **17** with dated paths, **18** with flat and **24** with hashed ones (target 15).
+The merge took **5.7, 12.3 and 13.3 s** (4).
+
+On a directory with 60M files, three runs of `1e27e48e` alternated with three of `70efe6d1`:
+
+| | 0.4.0 | 70efe6d1 | Target |
+| --- | --- | --- | --- |
+| Small plans, worst class, p99 | **21 to 23** | 18 to 19 | 20 |
+| Commits, p99 | **22 to 32** | 18 to 20 | 20 |
+| Merge, s | **9.2 to 10.9** | 6.7 to 8.3 | 5 |
+| Peak resident memory, MiB | 902 to 912 | 904 to 918 | 1,024 |
+
+### On a directory
+
+One coordinator, and paths that begin with the date. These are ranges over three runs of `7026d3df`, which alternated with three of release 0.3.
+
+| | 7026d3df | 307fced9 | Target |
+| --- | --- | --- | --- |
+| Small plans, worst class, p50 | 5.0 to 5.5 | 18 to 19 | |
+| …p99 | **21 to 26** | 70 to 120 | 20 |
+| Commits, p50 | **6.0 to 6.1** | 8.7 to 10.6 | 5 |
+| …p99 | **23 to 24** | 40 to 49 | 20 |
+| Older version, p99 | 37 to 46 | 105 to 248 | 50 |
+| Last hour, first file, p99 | **25 to 34** | 43 to 91 | 20 |
+| A day as JSON, files a second | **3.4M to 3.9M** | 3.1M to 4.0M | 5M |
+| Merge, s | **9.6 to 10.0** | 6.0 to 8.0 | 5 |
+| …its plan and commit, s | **2.2 to 2.4** | 0.7 to 1.0 | 2 |
+| Slowest small plan of the warm-up, s | 0.4 to 0.8 | 23 to 28 | |
+| Peak resident memory, MiB | 901 to 918 | 875 to 885 | 1,024 |
+
+**The merge is slower than in release 0.3.** [The journal](runs-at-full-size.md) has each run.
+
+With flat and hashed paths (`e138fde1`, one run each), the p99 was **22** and 18 for small plans and **22** for commits. Writers that never pause made about **1,550** commits a second (target 2,000).
+
+### On an object store
+
+Three coordinators reach MinIO through a relay. The **distant** store adds Amazon's published delays, a median of 25 ms to a GET and 50 to a PUT, and stalls one request in 200.
+The **narrow** store is 10 ms away, with 200 MB/s for all clients together. Amazon's own service has not been tried.
+
+These are single runs of `a198f88b`, with the store and local disks in memory. They predate two more checks in each read's proof, and the present way of committing a merge.
+
+| | Distant | Target | Narrow | Target |
+| --- | --- | --- | --- | --- |
+| Small plans, worst class, p50 | 40 | | 18 | |
+| …p99 | **1,054** | 80 | **137** | 50 |
+| Commits, p50 | **88** | 85 | 32 | |
+| …p99 | **236** | 200 | **182** | 75 |
+| Older version, p99 | 182 | 250 | 228 | 250 |
+| Merge, s | 9.6 | 10 | **16.5** | 10 |
+| …its plan and commit, s | **3.2** | 2 | **3.2** | 2 |
+| Peak resident memory, MiB | 940 | 1,024 | 953 | 1,024 |
+
+The distant store's slowest plans came just after the merge's commit. In the run with a join and restarts, but no merge, their p99 was **158**.
+
+| Fault, on the distant store | Targets met again, s: commits; plans | Slowest small plan |
+| --- | --- | --- |
+| Target | 3; 3 | 1,000 |
+| Sequencer killed during the merge | **8.4; 9.0** | 830 |
+| …frozen during the merge | **8.7; 22.8** | **1,191** |
+| …cut off after it | 1.8; 0.9 | **1,063** |
+| A coordinator joins | missed before it, too | 289 |
+| Rolling restart | 2.3; missed before it, too | 136 |
+
+With scattered [keys](../docs/keys.md), 20M files and 12 columns on the distant store, a plan for one shipment had a p99 of **182** with ascending ids and **144** with random ones (target 120).
+Those are single runs of `e138fde1` on an overloaded host.
+
+### Single operations
+
+These were timed on busy machines or earlier builds. Each link gives the conditions.
+
+| | Measured | Target |
+| --- | --- | --- |
+| [Small plans a second](a-plans-roofline.md#at-full-size-on-a-directory), 60M files, uniform keys: JSON; Arrow | **2,664; 2,929** | 4,000 |
+| A whole day, files a second: JSON; Arrow | 7.6M; **10.4M** | 5M; 15M |
+| [First plan after launch](empty-disks.md#the-first-plan) with empty disks, 10M files on the distant store | **3.3 to 3.5 s** | 3 s |
+| [Capacity left under three times the load](cheaper-plans.md#overload) | **79%** | 90% |
+| [Full checkpoint](a-merges-results.md), before it derived its indexes from the old ones | **119 s** | 60 s |

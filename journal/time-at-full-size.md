@@ -123,3 +123,32 @@ Plans had a p99 of 1.3 s. There was one takeover, and every answer was right. Th
 ## Later runs
 
 [Bulk threads](bulk-threads.md) and [working a backlog off](working-a-backlog-off.md) took up what the last two sections left. [600M files](ten-times-the-user.md) has the same table for sixteen coordinators.
+
+## With bulk threads
+
+The two commands above, at 60M files and with 60 s measured after a warm-up of 60 (75 at ten times the rates). Three runs of `012a5511` alternated with three of `3f34d537`, which ran only the usual rates. Every answer was right.
+
+| | `3f34d537` | `012a5511` | …at ten times the rates |
+| --- | --- | --- | --- |
+| Small plans, worst class, p99 | 74, 75, 68 | 66, 64, 63 | 95, 90, 100 |
+| …during the merge | 93, 84, 72 | 92, 97, 78 | |
+| Commits, p50 | 135 to 138 | 96 | |
+| …p99 | 225, 220, 228 | 154, 153, 150 | 220, 201, 202 |
+| …during the merge | 235, 239, 282 | 307, 356, 263 | |
+| Older version, p99 | 201, 124, 95 | 65, 60, 75 | |
+| Merges, s | 10.4, 9.2, 8.3 | 5.7, 5.8, 5.6 | 16 to 20 |
+| Reads of the store a second | 1,330 | 611 to 619 | |
+
+[The release's own figures](figures-of-0.5.0.md) came later.
+
+## What stands in the way
+
+Single runs of `96b5e671` on a virtual machine of 32 cores, whose host took 3 to 28% of them. Every answer was right. None of them showed a change that was worth its risk.
+
+| Question | Measurement | What stands in the way |
+| --- | --- | --- |
+| Why is a commit's median over 85 ms? | Of a mean of 110 ms, the write took 97, where a lone PUT's median was 56 and a GET's 30 | A commit waits for the slower of two PUTs, and then for the slower of [two looks](mirrored-records.md). Sending each look twice would by my estimate save 6 ms, and pass the target for reads |
+| Why are commits slower during a merge? | The median rose from 100 to 140–210 ms in the four seconds in which the workers uploaded. The slowest 1% spent 224 of 322 ms in the write. MinIO went from one core to three | Probably the one MinIO that takes both, and now gets the uploads in less time. A store that scales was not tried |
+| Why is a merge slower among flat paths? | 8.6 s at 60M files and 40 columns, under a profiler, with the four cores 13% idle. Of 5,440 samples, checking results had 715, the compiler 657, look-ups of paths 476 and indexes 412 | No one cost. The floor needs a cheaper check and warm code together |
+| Did 100 large commits get slower? | `bench checkpoint --files 5M` took 11.2 s for them, against 11.8 at `3f34d537` | Not in this release. The 7.4 s of the first comparison were of an earlier build and another machine |
+| Does a freeze at ten times the rates end? | 36M files, frozen for 16 s amid three merges. Commits paused for 1.5 s, and their median was under 250 ms again 12 s after the freeze began. The merges took 34 s | The two survivors were 8% idle. **The target of 5 s is missed**: three coordinators have no third to spare during three merges |
