@@ -92,4 +92,33 @@ Followers that lag should take slots from each other and list less, since their 
 Slow members and lagging followers have been mended on one machine, with six coordinators at most, and with a slowness that the benchmark made. Do those changes bring the p99 down where sixteen members hold a sixteenth each, and are slow as real hosts make them?
 And does a cold cluster still fall behind? The same machines run the build before those changes and the one after them, in turn.
 
+The machines were as in run B, on other hosts, and the whole took about 235 core-hours. "Before" is `96b5e671`. "After" adds [slow members](slow-members.md), [catching up from peers](catching-up-from-peers.md) and work on failover:
+runs 1 and 3 had those changes as they were first committed, and 5 and 6 are `32e4ce4c`. Each run but the sixth began with new processes, and had 60 s of warm-up. Waits are the p99 in ms of ranges and prefixes, and of commits.
+
+| Run | Build | The host took of the sequencer | Calm: plans; commits | During the merges | Merges, s | |
+| --- | --- | --- | --- | --- | --- | --- |
+| | Target | | 120; 250 | 120; 250 | | |
+| 1 | after | 11% | 272; 331 | 503; 515 | 53 to 60 | Not valid: eight load generators began too late, so it had 398 commits a second. The disks had only just been filled |
+| 2 | before | 6% | 233; 361 | 802; 697 | 27 to 32 | |
+| 3 | after | 13% | 190; 261 | 559; 1,018 | 30 to 36 | |
+| 4 | before | 28% | 459; 1,107 | 885; **41,288** | 71 to 73 | Writes of runs timed out for 25 s, probably at one stalled server. Commits waited for a checkpoint, the table changed hands, and 37 requests got no answer |
+| 5 | after | 3% | 179; 380 | 950; 707 | 26 to 29 | |
+
+Then the sequencer was killed at second 97, amid the merges. In run 6, two of the twenty workers lost power a second later. Waits are p50; p99.
+
+| Run | Build | The host took of the successor | Calm | Commits, 96 to 106 | 106 to 120 | 120 to 150 | Plans, 96 to 106 | Pause, s | Merges, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | after | 14% | plans 66; 180, commits 151; 270 | 6,201; 22,151 | 8,741; 22,135 | **4,547; 18,596** | 151; 2,427 | 1.6 | 40 to 60 |
+| 7 | before | 6% | plans 69; 221, commits 151; 403 | 214; 2,124 | 164; 379 | 159; 375 | 117; 1,671 | 0.9 | 42 to 46 |
+
+No answer was wrong in about 655,000 requests. The highest peak RSS that was read, of two sequencers, was 941 MiB.
+
+1. **The targets are still missed.** Calm plans gained about a fifth at the p99: 179 to 190 in three valid runs, against 221, 233 and 459. Nothing else differs by more than the runs of one build do.
+2. **Followers no longer fell behind.** None logged "catching up" in runs 3 and 6, where that was looked for. But the log's server was never short of cores, so run A's trigger was absent.
+3. **The sequencer has too little to spare.** With what its host took, its four cores were 85 to 100% busy at 500 commits a second. A successor on a slow host therefore never worked its backlog off.
+   Nothing moves a table away from a slow sequencer that still answers. That is the next thing to build: the members now know who is slow, and a handover costs little.
+
+A profile of run 7's successor, 28 s after the kill, had no large item: of 4,154 samples, the collector had 594, calls to the store about 530, requests from followers 396, the compiler 256, the drafts 185, counting the table's rows 152, and a compaction 138.
+The last two need not run there. Through tunnels, the kernel takes two fifths of a coordinator's processor time, and a plan's mean is 113 ms, so these machines cannot show 120 at the p99.
+
 **A third question**, for one machine of 32 quiet cores: a kill left a backlog with those changes, and none without them, in one run each. Did they cause it, or the successor's host?
