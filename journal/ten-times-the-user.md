@@ -115,10 +115,10 @@ No answer was wrong in about 655,000 requests. The highest peak RSS that was rea
 
 1. **The targets are still missed.** Calm plans gained about a fifth at the p99: 179 to 190 in three valid runs, against 221, 233 and 459. Nothing else differs by more than the runs of one build do.
 2. **Followers no longer fell behind.** None logged "catching up" in runs 3 and 6, where that was looked for. But the log's server was never short of cores, so run A's trigger was absent.
-3. **The sequencer has too little to spare.** With what its host took, its four cores were 85 to 100% busy at 500 commits a second. A successor on a slow host therefore never worked its backlog off.
+3. **The sequencer has too little to spare.** Its machine used 2.5 to 3.1 cores, relay and tunnels included, where a follower's used about 2. In run 6 the successor's commits waited for their turn, with writes as quick as usual, and it never worked its backlog off. That it lacked processor time is inferred.
    Nothing moves a table away from a slow sequencer that still answers. That is the next thing to build: the members now know who is slow, and a handover costs little.
 
-A profile of run 7's successor, 28 s after the kill, had no large item: of 4,154 samples, the collector had 594, calls to the store about 530, requests from followers 396, the compiler 256, the drafts 185, counting the table's rows 152, and a compaction 138.
+A profile of run 7's successor, from 28 s after the kill, showed 2.1 busy cores and no large item: of 4,154 samples, the collector had 594, calls to the store about 530, requests from followers 396, the compiler 256, the drafts 185, counting the table's rows 152, and a compaction 138.
 The last two need not run there. Through tunnels, the kernel takes two fifths of a coordinator's processor time, and a plan's mean is 113 ms, so these machines cannot show 120 at the p99.
 
 **A third question**, for one machine of 32 quiet cores: a kill left a backlog with those changes, and none without them, in one run each. Did they cause it, or the successor's host?
