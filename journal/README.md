@@ -7,7 +7,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 
 - [The first version that ran the whole job](first-version.md)
 - [A layout that shows the design](layout.md)
-- [Fewer mechanisms](fewer-mechanisms.md)
 - [Where the main job's time goes at full size](time-at-full-size.md)
 - [Seeing where a request's time goes](where-the-time-goes.md)
 - [The main job at full size, on each store](runs-at-full-size.md)
@@ -16,6 +15,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [The first comparison with the peers](peers.md)
 - [The engines together](engines-together.md)
 - [Four designs that were built, and set aside](designs-set-aside.md)
+- [Fewer mechanisms](fewer-mechanisms.md)
 - [The code against its sources](sources.md)
 
 ## The log and its commits
@@ -113,6 +113,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [One scheduler, one block cache, one keeper](io-layer.md)
 - [A local disk that stays warm](local-disk.md)
 - [One cache on all the coordinators' disks](shared-cache.md)
+- [Slow members](slow-members.md)
 - [Sixteen coordinators and one store](sharing-the-store.md)
 - [Joining without a bump](joining.md)
 - [Starting under load with no indexes](cold-start.md)
@@ -121,7 +122,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 ## Many machines and many tables
 
 - [600M files, with tenures](ten-times-the-user.md)
-- [Slow members](slow-members.md)
 - [600M files on 1,000 machines](thousand-machines.md)
 - [Load on S3, and on many machines](scale.md)
 - [The load's tools at 600M files](many-machine-tools.md)

@@ -121,4 +121,26 @@ No answer was wrong in about 655,000 requests. The highest peak RSS that was rea
 A profile of run 7's successor, from 28 s after the kill, showed 2.1 busy cores and no large item: of 4,154 samples, the collector had 594, calls to the store about 530, requests from followers 396, the compiler 256, the drafts 185, counting the table's rows 152, and a compaction 138.
 The last two need not run there. Through tunnels, the kernel takes two fifths of a coordinator's processor time, and a plan's mean is 113 ms, so these machines cannot show 120 at the p99.
 
-**A third question**, for one machine of 32 quiet cores: a kill left a backlog with those changes, and none without them, in one run each. Did they cause it, or the successor's host?
+## The third question
+
+For one machine of 32 cores: a kill left a backlog with those changes, and none without them, in one run each. Did they cause it, or the successor's host?
+
+```sh
+./ledgerline bench job --profile distant --files 30M --columns 12 --coordinators 5 --spill-cap 4500MiB --warm-up 55s --duration 54s \
+    --commit-rate 500 --plan-rate 200 --writers 3000 --merges 3 --merge-files 1500k --fault kill:sequencer@78
+```
+
+Three runs of each, in turn. Five coordinators are enough for one to be found slow. Every answer was right, and each run had the one takeover.
+
+| | `32e4ce4c` | `96b5e671` |
+| --- | --- | --- |
+| The host took, % of a coordinator's cores during the merges | 6 to 8; 3 to 4; 9 to 13 | 4 to 6; 5 to 10; 1 |
+| Pause of commits, s | 0.98, 0.88, 1.01 | 0.93, 0.95, 0.77 |
+| Seconds until a second's median commit was under 250 ms | 6, 4, 3 | 4, 2, 1 |
+| Commits' p99 | 1,061, 834, 1,282 | 1,282, 1,014, 728 |
+| Commits' refusals | 0, 193, 740 | 7, 2, 0 |
+| Plans' p99 | 759, 455, 950 | 762, 524, 435 |
+| Merges, s | 20 to 22; 19 to 21; 26 to 28 | 20; 19 to 25; 15 to 17 |
+
+Neither build left a backlog here, and their waits overlap. But the newer one took two seconds longer to settle in each pair, and refused more commits in two. **So a small regression is possible, and the question stays open for 600M files.**
+The suspect is that a busy successor is found slow, and goes in and out of readiness several times a second, as run 6's log shows.

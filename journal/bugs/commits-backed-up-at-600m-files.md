@@ -13,7 +13,7 @@ The guess that the cache lost the digests of runs was right, and [that is fixed]
 Thirty other writers waited up to 5.6 s, and under 0.1 s from three seconds after the flood. That run had those two fixes, and no merges or plans.
 
 **Since then** Without a fault, [ten times the rates](../time-at-full-size.md#ten-times-the-rates) leave no backlog at 60M files. [Five causes of the backlog after a kill](../working-a-backlog-off.md) were removed, and at 40M files it was then gone after 5 s, in one run on a quiet host.
-A run on a host that took much of the processor time never became calm. [At 600M files](../ten-times-the-user.md) a kill during the merges left no backlog. One that began with a slow store lasted the whole run.
+A run on a host that took much of the processor time never became calm. [At 600M files](../ten-times-the-user.md) a kill during the merges left no backlog in two runs, and one of 20 s in the third, which had the latest build. One that began with a slow store lasted the whole run.
 [Four loops by which followers fed a slow store](../catching-up-from-peers.md) have since been cut.
 
 **Test** None of the whole. `LaneTest`, the client's `OverloadTest` and `MissedCheckpointsTest` have one for each cause. `SlowLogTest` has sixteen coordinators on a slow store, and expects to fail where every request takes over 2 s.
