@@ -186,6 +186,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 
 ## Testing
 
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [How far 0.5.0 has been checked](checks-of-0.5.0.md)
 - [Do the old bugs stay fixed in 0.5.0?](old-bugs-at-0.5.0.md)
 - [How far 0.4.0 has been checked](checks-of-0.4.0.md)
