@@ -101,8 +101,7 @@ All 16 were errors that the test did not expect, and none was a wrong row. It no
 
 ## Not checked
 
-- Nothing here ran on the release's last fix, or on a quiet machine.
-- `record/04`, `record/06` and `faults/02` judge by time, and did not run on `9dcd9b0e`. `faults/02` was right in all its runs before.
+- Only 22 scripts ran on the release's last fix: the areas `commits` and `log`, and the three that judge by time. Of those, 21 were right. `record/06` ran in its first form, and could not tell, since it no longer finds the successor's fence.
 - The scripts ran without their controls, and once on each commit, though a few show their bug by chance. For faults on the local disk and the network, no hit was checked beyond the scripts' own assertions.
 - No variants were made of Parquet files or of Iceberg's metadata. The stores of earlier formats were small, and had not been vacuumed or cleaned up.
 - S3 was MinIO.

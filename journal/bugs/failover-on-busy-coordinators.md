@@ -6,6 +6,7 @@ Open. Listed as 23 among the earlier caveats. Breaks F1.
 
 **How it shows** At `b756fba3`, on ten cores of a machine whose other 22 were overloaded, the check failed three times of three. Two runs had 7 and 11 of some 2,600 waits over 3 s, the longest with 5.5 and 5.8 s.
 The third shared its cores with a build, and had 33 of up to 10.3 s. Every other promise was kept. [Those runs](#release-050) used up their cores, and say nothing of quiet ones.
+[On sixteen quiet cores](../checks-of-0.5.0.md#runs-of-the-check), two of four runs passed. The others had waits of 3.3 and 4.8 s, only after all coordinators were killed and wiped. At a load average of over 200, that fault cost `PromisesOnS3Test` 35 s, and it failed.
 
 **Cause** The sections below give those that were removed. These remain:
 
