@@ -13,7 +13,7 @@ from typing import Any
 
 import pyiceberg.expressions as iceberg
 from frames import flat
-from model import PART, Filter, Row, State, Table, Term
+from model import Filter, Row, State, Table, Term
 from programs import Shell, Site
 from pyiceberg.catalog import load_catalog
 
@@ -149,12 +149,6 @@ class Trino(IeeeReader):
 
 class StockTrino(Trino):
     """Its Iceberg connector, on real manifests."""
-
-    def may_refuse(self, read: Read, error: Exception) -> bool:
-        """Iceberg's list of texts throws when it is asked for a null partition, on Trino's own tables too."""
-        lists_parts = any(term.column == PART and "IN" in term.test for term in read.where.terms)
-        meets_null = lists_parts and "null partition" in read.table.changes
-        return super().may_refuse(read, error) or (meets_null and "Error processing metadata" in str(error))
 
     def source(self, read: Read) -> str:
         schema = read.table.name.rpartition(".")[0]
