@@ -9,6 +9,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [A layout that shows the design](layout.md)
 - [Where the main job's time goes at full size](time-at-full-size.md)
 - [Seeing where a request's time goes](where-the-time-goes.md)
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [The main job at full size, on each store](runs-at-full-size.md)
 - [The main job on data that it was not tuned to](untuned-data.md)
 - [Timing every route and command](every-route.md)
@@ -186,7 +187,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 
 ## Testing
 
-- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [How far 0.5.0 has been checked](checks-of-0.5.0.md)
 - [Do the old bugs stay fixed in 0.5.0?](old-bugs-at-0.5.0.md)
 - [How far 0.4.0 has been checked](checks-of-0.4.0.md)

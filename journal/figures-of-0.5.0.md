@@ -1,7 +1,7 @@
 # The figures of 0.5.0
 
 The manual's figures had come from seven builds, so no two of its rows could be compared. These come from one: 9dcd9b0e, against 0.4.0 (3f34d537).
-The release also has aa79dd10, a later fix of a race in `Liveness`. The runs on the distant store were not repeated with it.
+The release also has aa79dd10, a later fix of a race in `Liveness`. That was [timed by itself](#the-last-fix).
 
 ## On the distant store
 
@@ -112,3 +112,47 @@ The slowest job of 0.4.0 without a fault is in the run with the longest waits, s
 | Both jobs, s | 350 | 295 | 290 | 359 | 287 | 288 |
 | Processor time, s | 3,034 | 2,186 | 2,117 | 3,542 | 2,572 | 2,478 |
 | Waits for the host's processors, s | 7.7 | 30.4 | 2.7 | 90.4 | 56.5 | 29.9 |
+
+## On a directory
+
+Another virtual machine of 32 cores, with 64 GiB and a busier host. The directory was in memory, so a sync cost nothing. 0.4.0 wrote the table, of 60M files and 40 columns, and 0.5.0 had a hard-linked copy that was switched to format 5.
+The builds ran in turn, 0.4.0 first, under 0.5.0's load generator. None failed or was repeated, and every answer was right.
+
+```sh
+job="ledgerline bench job --launcher BUILD/bin/ledgerline --scratch /dev/shm --store STORE"
+$job --warm-up 40s --duration 36s
+$job --coordinators 3 --warm-up 24s --duration 33s --fault kill:sequencer@37      # two seconds into the merge
+```
+
+| Runs 1, 2, 3 | 0.5.0 | 0.4.0 |
+| --- | --- | --- |
+| Small plans, worst class, p99 | 29.6, 29.8, 29.3 | 22.4, 28.7, 39.9 |
+| Commits, p50 | 4.4, 3.8, 4.4 | 4.4, 4.7, 6.1 |
+| …p99 | 22.2, 16.7, 17.2 | 17.8, 16.7, 31.1 |
+| Older version, the slowest of 39 | 47, 45, 54 | 42, 56, 57 |
+| Merge, s | 7.6, 5.9, 6.8 | 8.5, 8.5, 13.8 |
+| …its commit, s | 0.72, 0.55, 0.46 | 1.32, 1.46, 3.4 |
+| Peak RSS, MiB | 896, 881, 896 | 914, 915, 915 |
+| The host took during the merge, % | 6, 0, 4 | 1, 1, 13 |
+| *With the kill* | | |
+| Slowest small plan around it | 84, 132, 83 | 92, 189, 223 |
+| Small plans, worst class, p99 | 30, 59, 59 | 68, 64, 142 |
+| Commits, p99 | 23, 49, 57 | 53, 43, 212 |
+| Slowest commit | 166, 309, 238 | 443, 397, 499 |
+| Commits within 20 ms again after, s | 0.9, 8.7, never | 6.2, 5.2, never |
+| Merge, s | 4.4, 5.5, 5.3 | 7.3, 7.0, 9.3 |
+| The host took during the merge, % | 3, 10 to 14, 6 to 11 | 3 to 4, 4 to 6, 5 to 14 |
+
+The merge gains, and **plans do not: on a quiet host 0.4.0 was as quick or quicker**. Both miss the target of 15 ms. The warm-ups were short, and the compiler took 0.6 of the four cores during the merge of 0.5.0's second run.
+
+## The last fix
+
+aa79dd10 against 9dcd9b0e, in turn, on the distant store with 10M files of 12 columns, and `--warm-up 20s --duration 27s --fault kill:sequencer@31`. Every answer was right. The ranges overlap.
+
+| Runs 1, 2, 3 | aa79dd10 | 9dcd9b0e |
+| --- | --- | --- |
+| Commits, p50 | 98.6, 98.8, 98.1 | 100.4, 99.5, 95.7 |
+| …p99 | 709, 544, 725 | 803, 600, 465 |
+| Their pause, s | 0.88, 0.74, 0.93 | 0.98, 0.68, 0.65 |
+| Slowest small plan | 671, 482, 657 | 559, 491, 540 |
+| Merge, s | 5.2, 4.7, 5.0 | 6.0, 4.7, 4.6 |

@@ -71,3 +71,15 @@ It excuses an error only by its text, and compares whole reads exactly. But a pa
 - A change excuses refusals at every later version.
 - One right answer is enough for a reader, and the first round comes after two steps. So PyIceberg, delta-rs and Polars may be refused in most rounds.
 - The build's two seeds have no null partition.
+
+## The last changes before 0.5.0
+
+A model reviewer that wrote none of them read these, and ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| ee1d8584, a listing before any coordinator runs | As strict |
+| 27a2da15, another function is mocked | Stricter: two kinds of error in place of any |
+| 1e1c1da7, the model accepts Trino's "Error processing metadata" beside a null partition | Weaker: that message could hide a broken manifest. **Taken back**, so long runs of the model can fail on this [quirk](../docs/manifests.md#appendix-quirks) |
+| 8dd57881, the model accepts two refusals that the product announces | Weaker, and kept. It hides no wrong row, but does not check that PyIceberg's refusal has its cause, or that the export warned |
+| The [replaced outside scripts](old-bugs-at-0.5.0.md) | Three are as strict. `engines/12` accepts its refusal under the control too. Of the two new ones, one does not check that its fault hit, and one accepts any status 500 |

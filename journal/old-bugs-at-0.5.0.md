@@ -93,7 +93,7 @@ Two ordinary forms are refused on purpose: a column that the table lacks, and ro
 | `133cf230`, 14 minutes | 91000, 91001 | 3,050 | 49 | 14 |
 | `9dcd9b0e`, 30 minutes | 92000 to 92004 | 7,633 | 165 | 2 |
 
-All 16 were errors that the test did not expect, and none was a wrong row. It now accepts these three kinds, and the first 20 steps of seeds 91000 and 92001 pass with the readers concerned.
+All 16 were errors that the test did not expect, and none was a wrong row. It now accepts the first two kinds. Accepting Trino's [was taken back](loosened-tests.md#the-last-changes-before-050).
 
 - Twelve: Polars fails on an export of a `byte` column to which PyIceberg has appended. The export warns of that, and its remedy works.
 - Two: the catalog [refuses](bugs/pyiceberg-matched-absent-columns.md) PyIceberg a negated test of a column that a file lacks.

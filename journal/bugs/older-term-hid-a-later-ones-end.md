@@ -19,4 +19,5 @@ In format 5 the tenure's records remember the end too.
 **Test** `TakeoverRacesTest.aLateCheckOfAnOlderTermDoesNotGetALeftOutSlotConfirmed` puts the older check before each step of the commit. Without the fix it fails in format 4 alone.
 
 **Afterwards** the build's 137 seeds passed, and 2453 new ones from 10000 on were run, 1474 of them on a store of format 4. Two failed. Seed 10765 found [another bug](doubled-slot-hides-a-removed-folder.md).
-Seed 10014 is the test's own: a run that it had cut short was whole again, byte for byte, and `Damage` allows for that only after a delete.
+Seed 10014 is probably the test's own: a run that it had cut short was whole again, byte for byte, and `Damage` allows for that only after a delete.
+The trace names no delete of that run. Its only later write is the sync of a stalled second create, before the floor was raised. That this restored it is not shown, and the seed still fails.
