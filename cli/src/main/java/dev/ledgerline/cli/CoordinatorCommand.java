@@ -47,7 +47,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--token-file",
             paramLabel = "FILE",
             defaultValue = "${env:LEDGERLINE_TOKEN_FILE}",
-            description = "Lines of 'read|write|admin TOKEN'; needed off loopback (LEDGERLINE_TOKEN_FILE).")
+            description = "Lines of 'read|append|write|admin TOKEN'; needed off loopback (LEDGERLINE_TOKEN_FILE).")
     private @Nullable Path tokenFile;
 
     @Option(
