@@ -125,10 +125,15 @@ class ChangesTest(WithWorker):
         table.overwrite(pa.table({"id": [3], "day": [TUESDAY], "weight": [6]}), "id = 3")
         self.assertEqual(rows_of(table), [(1, MONDAY, 5), (2, MONDAY, 0), (3, TUESDAY, 6)])
 
-    def test_a_linked_file_is_rewritten_like_any_other(self) -> None:
+    def test_a_worker_follows_no_link_out_of_the_tables_folder(self) -> None:
         table = self.filled()
         file = self.location(table) / table.files("id = 1")[0].path
-        file.symlink_to(file.rename(self.folder / file.name))
+        outside = file.rename(self.folder / file.name)
+        file.symlink_to(outside)
+        self.assertRaisesRegex(BadRequestError, "symbolic link", table.delete, "id = 1")
+
+        file.unlink()
+        file.symlink_to(outside.rename(file.with_name("moved")))
         self.assertEqual((table.delete("id = 1"), rows_of(table)), (Changed(2, deleted=1), list(self.FIRST[1:])))
 
     def test_a_statement_is_refused_a_field_that_it_would_ignore_or_lacks(self) -> None:

@@ -156,7 +156,7 @@ public final class Coordinator implements AutoCloseable {
         return ledger.members();
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return routes;
     }
 

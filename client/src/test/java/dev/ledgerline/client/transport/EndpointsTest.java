@@ -28,6 +28,7 @@ class EndpointsTest {
                         TransportSettings.parse(urls),
                         false,
                         null,
+                        false,
                         () -> null,
                         Duration.ZERO,
                         Duration.ZERO,

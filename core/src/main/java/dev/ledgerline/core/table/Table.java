@@ -9,6 +9,7 @@ import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
+import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.UpkeepStatus;
@@ -487,7 +488,7 @@ public final class Table {
     }
 
     /** Each step waits up to {@code patience} for others who hold an earlier version. */
-    public Erasure erasure(MemberCaches caches, Duration patience) {
+    public Erasure erasure(MemberCaches caches, Duration patience, Sender sender) {
         Served on = resolver.resolvedOnce();
         return new Erasure(
                 on.shared().root(),
@@ -499,7 +500,10 @@ public final class Table {
                 patience,
                 author -> commit(
                         Change.EMPTY,
-                        CommitOptions.NONE.withOperation(ErasureStep.OPERATION).withAuthor(author)));
+                        CommitOptions.NONE
+                                .withOperation(ErasureStep.OPERATION)
+                                .withAuthor(author)
+                                .withSender(sender)));
     }
 
     TableLog log() {

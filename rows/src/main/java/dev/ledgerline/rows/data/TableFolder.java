@@ -142,6 +142,39 @@ public final class TableFolder {
         return local;
     }
 
+    /**
+     * As {@link #fetch}, for rows that go into the table's new files. Whoever can make a link in its folder could otherwise
+     * read whatever this process may.
+     */
+    public List<LocalFile> fetchToRewrite(List<DataFile> files, Scratch scratch) {
+        for (DataFile file : files) {
+            requireNoLinkOut(folderOf(file), file);
+            if (file.root() != null) {
+                requireNoLinkOut(SpareRoot.of(file.root(), location), file);
+            }
+        }
+        return fetch(files, scratch);
+    }
+
+    private void requireNoLinkOut(String folder, DataFile file) {
+        if (isRemote(folder)) {
+            return;
+        }
+        Path path = Path.of(folder, file.path());
+        // Spares lie in the table's folder, where their own folder could be a link.
+        Path bounds = Path.of(folder.startsWith(location + "/") ? location : folder);
+        try {
+            if (!path.toRealPath().startsWith(bounds.toRealPath())) {
+                throw LedgerlineException.badRequest(path + " lies behind a symbolic link that leaves " + bounds
+                        + ", so it is not rewritten. Put the real file or folder there, or a bind mount.");
+            }
+        } catch (NoSuchFileException leftToTheReader) {
+            // The original or its spare may do alone.
+        } catch (IOException e) {
+            throw StoreException.failed("read", path.toString(), e);
+        }
+    }
+
     static void requireWhole(LocalFile file) {
         DataFile entry = file.entry();
         CheckedFile.requireWhole(file.path(), file.location(), entry.size(), entry.modificationTime(), entry.crc32c());

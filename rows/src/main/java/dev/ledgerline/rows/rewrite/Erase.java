@@ -183,10 +183,7 @@ public final class Erase {
         List<LocalFile> fetched = List.of();
         try {
             fetched = folder.fetchUnchecked(List.of(DataFile.of(path, size)), engine.scratch());
-            LocalFile file = new LocalFile(
-                    fetched.get(0).entry(),
-                    engine.withinReach(fetched.get(0).path()),
-                    fetched.get(0).location());
+            LocalFile file = fetched.get(0);
             ParquetGroup group = new FileScan(engine, info.definition(), List.of(file))
                     .groups()
                     .get(0);

@@ -252,7 +252,7 @@ final class Packing {
         private List<DataFile> committed = List.of();
 
         Draft(Engine engine, List<DataFile> files) {
-            List<LocalFile> local = folder.fetch(files, engine.scratch());
+            List<LocalFile> local = folder.fetchToRewrite(files, engine.scratch());
             rows = new StagedRows(engine, read.definition(), local, settings.fileBytes);
             folder.release(local);
         }

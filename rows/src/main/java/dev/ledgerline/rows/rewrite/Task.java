@@ -188,7 +188,7 @@ public final class Task {
     private Path sourceOf(Work.WithSource work, Own own) {
         Path source = own.source() != null
                 ? own.source()
-                : folder.fetch(List.of(DataFile.of(work.source(), 0)), engine.scratch())
+                : folder.fetchToRewrite(List.of(DataFile.of(work.source(), 0)), engine.scratch())
                         .get(0)
                         .path();
         engine.expect(1, source.toFile().length());
@@ -344,10 +344,8 @@ public final class Task {
         files.sort(FileScan.ARRIVAL);
         engine.expect(files.size(), files.stream().mapToLong(DataFile::size).sum());
         for (List<DataFile> some : TableFolder.batches(files)) {
-            List<LocalFile> batch = folder.fetch(some, engine.scratch());
-            action.accept(batch.stream()
-                    .map(file -> new LocalFile(file.entry(), engine.withinReach(file.path()), file.location()))
-                    .toList());
+            List<LocalFile> batch = folder.fetchToRewrite(some, engine.scratch());
+            action.accept(batch);
             folder.release(batch);
         }
     }

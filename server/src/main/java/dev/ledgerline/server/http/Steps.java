@@ -93,7 +93,7 @@ public final class Steps implements RequestContext {
         });
     }
 
-    private void runAsStream(Lane lane, Runnable step) {
+    void runAsStream(Lane lane, Runnable step) {
         Lane streams = exchange.admission().streams();
         enqueue(streams, place -> {
             stream = place;

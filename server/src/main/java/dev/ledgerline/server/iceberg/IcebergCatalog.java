@@ -76,7 +76,7 @@ public final class IcebergCatalog {
         add("icebergDropTable", "DELETE", TABLE + "?purgeRequested", IcebergCatalog::refuseWrite);
         add("icebergRenameTable", "POST", "/tables/rename", IcebergCatalog::refuseWrite);
         // This warehouse has no route that writes.
-        ManifestRoute manifests = new ManifestRoute(warehouse, lanes.tasks());
+        ManifestRoute manifests = new ManifestRoute(warehouse);
         addToManifests("ListNamespaces", "GET", NAMESPACES + "?parent&" + paging, namespaces::list);
         addToManifests("LoadNamespace", "GET", NAMESPACES + "/{namespace}", namespaces::load);
         addToManifests("ListTables", "GET", TABLES + "?" + paging, namespaces::listTables);

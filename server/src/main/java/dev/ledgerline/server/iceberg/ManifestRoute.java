@@ -1,7 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.MediaTypes;
 import java.time.Duration;
@@ -10,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Answers a load with real manifests. The request waits for them without a place or a thread. */
-record ManifestRoute(ManifestWarehouse warehouse, Lane lane) {
+record ManifestRoute(ManifestWarehouse warehouse) {
     /** Some clients give up after 30 s, and would not learn why. */
     private static final Duration PATIENCE = Duration.ofSeconds(25);
 
@@ -22,7 +21,7 @@ record ManifestRoute(ManifestWarehouse warehouse, Lane lane) {
                     if (failure != null) {
                         throw explained(failure);
                     }
-                    exchange.runIn(lane, () -> exchange.send(200, MediaTypes.JSON, reply));
+                    exchange.sendOrStartOver(MediaTypes.JSON, reply, () -> load(exchange, name));
                 }));
     }
 

@@ -47,7 +47,10 @@ record ErasureRoutes(Tables tables, Admission lanes) {
                             200,
                             work.apply(
                                     tables.open(exchange)
-                                            .erasure(tables.ledger().caches(), patience),
+                                            .erasure(
+                                                    tables.ledger().caches(),
+                                                    patience,
+                                                    exchange.access().sender()),
                                     step));
                 }));
     }

@@ -455,7 +455,7 @@ public final class Committer {
             change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
             request.requireUndisturbing(draft);
-            Epochs.requireRoomFor(options.app(), draft);
+            Epochs.requireRoomFor(options.app(), options.sender(), draft);
             String objection = vacuumed.objectionIn(draft);
             objection = objection != null ? objection : spares.objectionIn(draft);
             if (objection != null) {

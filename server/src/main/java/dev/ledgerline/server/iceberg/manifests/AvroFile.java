@@ -1,13 +1,13 @@
 package dev.ledgerline.server.iceberg.manifests;
 
 import dev.ledgerline.core.run.codec.ByteSink;
+import dev.ledgerline.server.iceberg.AvroDeflate;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.avro.Schema;
-import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 
@@ -18,6 +18,7 @@ final class AvroFile {
 
     private final Content bytes = new Content();
     private final DataFileWriter<Object> file;
+    private final int headerBytes;
 
     private static final class Content extends ByteArrayOutputStream {
         Content() {
@@ -30,13 +31,14 @@ final class AvroFile {
     }
 
     AvroFile(Schema schema, Map<String, String> header) {
-        file = new DataFileWriter<>(new GenericDatumWriter<>(schema)).setCodec(CodecFactory.deflateCodec(1));
+        file = new DataFileWriter<>(new GenericDatumWriter<>(schema)).setCodec(new AvroDeflate());
         header.forEach(file::setMeta);
         try {
-            file.create(schema, bytes);
+            file.create(schema, bytes).flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        headerBytes = bytes.size();
     }
 
     /** Empties {@code record}. */
@@ -49,9 +51,9 @@ final class AvroFile {
         record.size = 0;
     }
 
-    /** Without the block that is being filled. */
-    int bytesSoFar() {
-        return bytes.size();
+    /** Whether its finished blocks take this much, and outweigh the header that another file would repeat. */
+    boolean hasRecordsOf(int recordBytes) {
+        return bytes.size() - headerBytes >= Math.max(recordBytes, headerBytes);
     }
 
     ByteBuffer finish() {

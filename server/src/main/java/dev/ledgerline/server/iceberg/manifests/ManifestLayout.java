@@ -1,6 +1,7 @@
 package dev.ledgerline.server.iceberg.manifests;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -50,9 +51,12 @@ record ManifestLayout(
                         map("nan_value_counts", 137, 138, "long"),
                         map("lower_bounds", 125, 126, "bytes"),
                         map("upper_bounds", 128, 129, "bytes"));
+        // Every manifest repeats the schema, and no reader takes comments from there.
+        JsonNode columns = schema.schema(schema.id());
+        removeComments(columns);
         Map<String, String> header = Map.of(
                 "format-version", "2",
-                "schema", schema.schema(schema.id()).toString(),
+                "schema", columns.toString(),
                 "schema-id", Integer.toString(schema.id()),
                 "partition-spec", spec.toString(),
                 "partition-spec-id", Integer.toString(SPEC_ID));
@@ -61,6 +65,13 @@ record ManifestLayout(
                 header,
                 Statistics.partitionsOf(table),
                 Statistics.shownFor(table, files));
+    }
+
+    private static void removeComments(JsonNode node) {
+        if (node instanceof ObjectNode field && field.has("required")) {
+            field.remove("doc");
+        }
+        node.forEach(ManifestLayout::removeComments);
     }
 
     List<DataType> partitionTypes() {

@@ -101,8 +101,8 @@ final class ManifestWriter {
         BinaryValues.writeBytes(bytes, 0, bytes.length, entry);
     }
 
-    int bytesSoFar() {
-        return file.bytesSoFar();
+    boolean hasEntriesOf(int bytes) {
+        return file.hasRecordsOf(bytes);
     }
 
     /** @param store takes the content, and returns its location */

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Iceberg's own client plans from the manifests of two coordinators that share a store. */
 public class ManifestLoadsTest {
@@ -91,6 +94,26 @@ public class ManifestLoadsTest {
                         job -> new Thread(job).start()))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 900", "250, 0"})
+    void aLongSchemaIsNotStoredOnceForEachFile(int nameLength, int commentLength) {
+        String name = "long" + nameLength;
+        String columns = IntStream.range(0, 1_990)
+                .mapToObj(i -> "{\"name\":\"%s\",\"type\":\"long\",\"metadata\":{\"comment\":\"%s\"}},"
+                        .formatted("c".repeat(nameLength) + i, "x".repeat(commentLength + 1)))
+                .collect(Collectors.joining());
+        first.send("PUT /v1/tables/" + name, Served.DEFINITION.replaceFirst("\\[", "[" + columns))
+                .expect(201);
+        first.commit("/v1/tables/" + name, adds(0, 50));
+
+        Table loaded = load(first, name);
+
+        assertThat(plan(loaded)).hasSize(50);
+        assertThat(manifestsOf(loaded)).singleElement().satisfies(manifest -> assertThat(
+                        Files.size(Path.of(manifest.replace("file:", ""))))
+                .isLessThan(1 << 20));
     }
 
     @Test
