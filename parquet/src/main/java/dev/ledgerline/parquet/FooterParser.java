@@ -36,6 +36,9 @@ final class FooterParser {
 
     private static final int LONGEST_KEPT_TEXT = 256;
 
+    /** That of the type, the total one of floating-point numbers, and that of INT96 timestamps. */
+    private static final int LAST_KNOWN_ORDER = 3;
+
     private final String name;
     private final Limits limits;
     private final Thrift thrift;
@@ -65,6 +68,7 @@ final class FooterParser {
     private boolean hasBounds;
     private boolean hasOnlyDeprecatedBounds;
     private boolean hasColumnOrders;
+    private boolean hasUnknownOrder;
     private @Nullable String obstacle;
 
     /**
@@ -127,7 +131,7 @@ final class FooterParser {
     StoredFooter footer() {
         Set<String> doubted =
                 filterable(doubtedNulls()).map(leaf -> leaf.path.get(0)).collect(Collectors.toSet());
-        Origin origin = Origin.of(createdBy, metadata, false);
+        Origin origin = Origin.of(createdBy, metadata, hasUnknownOrder);
         return new StoredFooter(
                 schema,
                 records,
@@ -139,10 +143,14 @@ final class FooterParser {
 
     /** For those who read the file with DuckDB. Without column orders, the meaning of bounds is undefined. */
     ParquetFile.Layout layout() {
-        Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders);
+        Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders || hasUnknownOrder);
         boolean doubtsNulls = !doubtedNulls().isEmpty() && !origin.hasReliableStatistics();
+        String unstoredIndex = PandasIndex.namedRangeIn(metadata.getOrDefault(PandasIndex.KEY, ""))
+                .filter(index -> rowsInGroups > 0
+                        && leaves.stream().noneMatch(leaf -> leaf.path.get(0).equals(index)))
+                .orElse(null);
         return new ParquetFile.Layout(
-                schema, origin, doubtsNulls, Meaning.notedIn(metadata), unknownAnnotations, obstacle);
+                schema, origin, doubtsNulls, Meaning.notedIn(metadata), unknownAnnotations, obstacle, unstoredIndex);
     }
 
     /** Some writers state another total. */
@@ -193,7 +201,6 @@ final class FooterParser {
 
     private FooterParser walk() throws TException {
         thrift.fields(field -> {
-            hasColumnOrders |= field.id == 7;
             switch (field.id) {
                 case 2 -> {
                     thrift.readListBegin();
@@ -203,6 +210,7 @@ final class FooterParser {
                 case 4 -> thrift.elements(index -> rowGroup());
                 case 5 -> thrift.elements(index -> keyValue());
                 case 6 -> createdBy = thrift.startOfText(LONGEST_KEPT_TEXT);
+                case 7 -> thrift.elements(index -> columnOrder());
                 default -> thrift.skip(field);
             }
         });
@@ -210,6 +218,15 @@ final class FooterParser {
             throw new TException("The footer lacks its schema or its number of rows");
         }
         return this;
+    }
+
+    /** Parquet tells readers to ignore the bounds of an order that they do not know. */
+    private void columnOrder() throws TException {
+        hasColumnOrders = true;
+        thrift.fields(order -> {
+            hasUnknownOrder |= order.id > LAST_KNOWN_ORDER;
+            thrift.skip(order);
+        });
     }
 
     private void children(SchemaElement parent, List<String> parentPath, int levelsAbove, int definedAbove)
@@ -308,7 +325,8 @@ final class FooterParser {
     /** A reader with limits needs a writer's schema only to find {@link #nullDictionaries}. */
     private int keptBytesOf(String key) {
         boolean isArrow = key.equals(ArrowSchema.KEY);
-        if (limits.equals(Limits.NONE) ? isArrow || key.equals(SparkSchema.KEY) : isArrow && !ofNulls.isEmpty()) {
+        boolean isSchema = isArrow || key.equals(SparkSchema.KEY) || key.equals(PandasIndex.KEY);
+        if (limits.equals(Limits.NONE) ? isSchema : isArrow && !ofNulls.isEmpty()) {
             return limits.valueBytes;
         }
         return Origin.KEYS.contains(key) ? LONGEST_KEPT_TEXT : 0;
