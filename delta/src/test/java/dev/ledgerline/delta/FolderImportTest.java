@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
@@ -15,6 +14,7 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.delta.folder.ParquetFolder;
 import dev.ledgerline.delta.importer.FileImport;
+import dev.ledgerline.parquet.HiveFolders;
 import dev.ledgerline.s3.S3Server;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders that real writers have made. Spark's reading of them is the judge. */
 class FolderImportTest {
@@ -69,7 +68,7 @@ class FolderImportTest {
                 .isEqualTo(DataType.Primitive.DATE);
         JsonNode first = workspace.files().values().iterator().next();
         assertThat(first.at("/stats/maxValues/box/w").asInt()).isEqualTo(4);
-        assertThat(SpareRoot.original(first.path("root").asText())).isEqualTo(lake.toString());
+        assertThat(first.has("root")).isFalse();
         assertThat(Workspace.stamps(lake)).isEqualTo(before);
     }
 
@@ -90,6 +89,10 @@ class FolderImportTest {
         }
         assertRefused(lake.resolve("nanoseconds"), "'x' as a timestamp in nanoseconds");
         assertRefused(lake.resolve("duration"), "bare numbers");
+        assertRefused(lake.resolve("range"), "the pandas index 'parcel' only as a range");
+        try (Workspace own = new Workspace(folder.resolve("indexes"))) {
+            assertThat(own.importFrom(source(lake.resolve("indexes"))).adds()).isEqualTo(3);
+        }
         workspace.importFrom(source(lake.resolve("nulls")));
         assertThat(workspace.describe().schema().get(1).type()).isEqualTo(DataType.Primitive.LONG);
     }
@@ -124,6 +127,8 @@ class FolderImportTest {
                 "other           | SELECT 1 AS id           | name the columns",
                 "p=              | SELECT 1 AS id           | empty value",
                 "p=2             | SELECT 1 AS id, 3 AS p   | other values than its folder's",
+                "p=NULL          | SELECT 1 AS id           | --null NULL",
+                "_committed_17   | SELECT 1 AS id           | Databricks",
                 "p=%E9           | SELECT 1 AS id           | not UTF-8",
                 "p=1.5 | SELECT double(x) AS p FROM VALUES ('1.5'), ('NaN') t(x) DISTRIBUTE BY 1 | other values than its folder's",
                 "_delta_log      | SELECT 1 AS id           | --from-delta",
@@ -167,64 +172,84 @@ class FolderImportTest {
         assertThatThrownBy(this::importLake).hasMessageContaining("commits of its own");
     }
 
-    @ParameterizedTest(name = "on S3: {0}")
-    @ValueSource(booleans = {false, true})
-    void aWriterThatUsesANameAgainChangesNoVersion(boolean onS3) throws IOException {
+    @Test
+    void theWordNullInAFoldersNameMeansWhatTheOptionSays() {
+        write("p=7", "SELECT 1 AS id");
+        write("p=NULL", "SELECT 2 AS id");
+        Store root = Stores.open(lake.toString());
+
+        workspace.importFrom(workspace.folderWithNull(root, "NULL"));
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1,\"p\":7}", "{\"id\":2,\"p\":null}");
+        assertThatThrownBy(this::importLake).hasMessageContaining("--null NULL");
+        try (Workspace asText = new Workspace(folder.resolve("text"))) {
+            asText.importFrom(asText.folderWithNull(root, HiveFolders.NULL_VALUE));
+            assertThat(asText.files().values())
+                    .map(file -> file.at("/partitionValues/p").textValue())
+                    .containsExactly("7", "NULL");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "_delta_log/0.json, false",
+        "_delta_log/0.json, true",
+        ".hoodie/hoodie.properties, false",
+        "_spark_metadata/0, false",
+        "_ledgerline/a/log/0, true",
+        "metadata/v1.metadata.json, true",
+        "schema/schema-0, false"
+    })
+    void aFolderInsideATableIsRefused(String log, boolean onS3) throws IOException {
         write("a", "SELECT 1 AS id");
-        write("b", "SELECT 2000 AS id, 'x' AS note");
-        Store all = Stores.open(
-                onS3 ? S3Server.shared().newLocation() : folder.resolve("all").toString());
-        Store source = all.under("lake");
-        source.create("part-0.parquet", bytesIn("a"));
-        try (Workspace own = new Workspace(folder, all.under("store"))) {
-            own.importWithoutCopies(own.folder(source));
-            Store plannedBefore =
-                    Stores.open(own.files().get("part-0.parquet").path("root").asText());
+        Store table = Stores.open(
+                onS3 ? S3Server.shared().newLocation() : folder.resolve("table").toString());
+        table.create("data/p=1/one.parquet", bytesIn("a"));
+        table.create("metadata/notes.txt", ByteBuffer.allocate(1));
+        Store inner = Stores.open(table.location() + "/data/p=1");
+        assertThat(workspace.importFrom(workspace.folder(inner)).liveFiles()).isOne();
+        table.create(log, ByteBuffer.allocate(1));
 
-            if (onS3) {
-                source.delete(List.of("part-0.parquet"));
-                source.create("part-0.parquet", bytesIn("b"));
-            } else {
-                Files.write(
-                        Path.of(source.location(), "part-0.parquet"),
-                        bytesIn("b").array());
-            }
-            Store planned =
-                    Stores.open(own.files().get("part-0.parquet").path("root").asText());
-            assertThat(planned.read("part-0.parquet")).isEqualTo(bytesIn("a").array());
-            assertThat(plannedBefore.read("part-0.parquet"))
-                    .isEqualTo(bytesIn("a").array());
-
-            assertThat(own.importFrom(own.folder(source)).copies()).isOne();
-            assertThat(planned.read("part-0.parquet")).isEqualTo(bytesIn("a").array());
-            assertThat(own.files().keySet())
-                    .map(all.under("store").under(Workspace.TABLE)::read)
-                    .containsExactly(bytesIn("b").array());
-            assertThat(own.importFrom(own.folder(source)).adds()).isZero();
+        assertThatThrownBy(() -> workspace.importFrom(workspace.folder(inner))).hasMessageContaining("part of a");
+        if (!onS3) {
+            Files.createSymbolicLink(lake.resolve("linked"), Path.of(inner.location()));
+            assertThatThrownBy(() -> source(lake).forEachFile(file -> {})).hasMessageContaining("part of a");
         }
     }
 
     @Test
-    @KnownBug(value = "linked-file-is-written-into", failsWith = "the rows after the write")
     void aWriteIntoAFileWithAUuidInItsNameChangesNoVersion() throws IOException {
         write("", "SELECT 1 AS id");
         importLake();
-        String linked = workspace.files().keySet().iterator().next();
-        write("_other", "SELECT 2 AS id");
 
-        Files.write(lake.resolve(linked), bytesIn("_other").array());
+        overwriteFirstFile();
 
-        Path planned = Path.of(workspace.files().get(linked).path("root").asText(), linked);
-        assertThat(Delta.rows(Delta.spark()
-                        .read()
-                        .parquet(Files.copy(planned, folder.resolve("read.parquet"))
-                                .toString())))
-                .as("the rows after the write")
-                .containsExactly("{\"id\":1}");
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
     }
 
     @Test
-    void aKilledImportGoesOnWithItsCopiesButReplacesThatOfAFileWhichHasChanged() throws IOException {
+    void anotherRunPutsCopiesInThePlaceOfLinksEvenIfItIsRefused() throws IOException {
+        write("", "SELECT 1 AS id");
+        assertThat(workspace.importWithoutCopies(source(lake)).copies()).isZero();
+        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).alter(new TableChange(null, Duration.ofDays(9))));
+
+        assertThatThrownBy(this::importLake).hasMessageContaining("commits of its own");
+        overwriteFirstFile();
+
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
+    }
+
+    @Test
+    void aFileWithTheLongestNameIsCopied() throws IOException {
+        write("_a", "SELECT 1 AS id");
+        Files.write(lake.resolve("ü".repeat(123) + ".parquet"), bytesIn("_a").array());
+
+        importLake();
+
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
+    }
+
+    @Test
+    void aKilledImportGoesOnWithItsCopiesButNotWithThatOfAFileWhichHasChanged() throws IOException {
         write("a", "SELECT 1 AS id");
         write("b", "SELECT 2 AS id");
         Store bucket = Stores.open(S3Server.shared().newLocation());
@@ -248,10 +273,11 @@ class FolderImportTest {
             remote.create("changed.parquet", bytesIn("b"));
 
             assertThat(onS3.importFrom(onS3.folder(remote)).outlastsSource()).isTrue();
+            assertThat(onS3.files().keySet())
+                    .map(store.under(Workspace.TABLE)::read)
+                    .containsExactly(bytesIn("b").array(), bytesIn("a").array());
         }
         assertThat(copies).hasValue(3);
-        Store spares = store.under(Workspace.TABLE).under(SpareRoot.folderFor(remote.location()));
-        assertThat(spares.read("changed.parquet")).isEqualTo(bytesIn("b").array());
     }
 
     @Test
@@ -262,6 +288,7 @@ class FolderImportTest {
                 .tableFolder()
                 .resolve(SpareRoot.folderFor(lake.toString()))
                 .resolve("gone.parquet");
+        Files.createDirectories(stray.getParent());
         Files.write(stray, bytesIn("a").array());
 
         assertThat(importLake().liveFiles()).isOne();
@@ -283,6 +310,7 @@ class FolderImportTest {
         Store bucket = Stores.open(S3Server.shared().newLocation());
         Store remote = bucket.under("lake");
         remote.create("one.parquet", bytesIn("a"));
+        remote.create("two.parquet", bytesIn("a"));
         ByteBuffer later = bytesIn("b");
         try (Workspace onS3 = new Workspace(folder, bucket.under("store"))) {
             assertThatThrownBy(() -> onS3.importFrom(onS3.folder(remote), phase -> {
@@ -293,6 +321,7 @@ class FolderImportTest {
                     }))
                     .hasMessageContaining("one.parquet is missing, cannot be read, or is not as the folder listed it");
             assertThat(onS3.withLedger(Ledger::tables)).isEmpty();
+            assertThat(bucket.list("store/", "", 1000)).noneMatch(name -> name.endsWith(".parquet"));
         }
     }
 
@@ -311,6 +340,17 @@ class FolderImportTest {
                 .partitionBy(partitionBy)
                 .mode("append")
                 .parquet(lake.resolve(place).toString());
+    }
+
+    private void overwriteFirstFile() throws IOException {
+        write("_other", "SELECT 2 AS id");
+        try (Stream<Path> files = Files.list(lake)) {
+            Files.write(
+                    files.filter(file -> file.toString().endsWith(".parquet"))
+                            .findFirst()
+                            .orElseThrow(),
+                    bytesIn("_other").array());
+        }
     }
 
     private ByteBuffer bytesIn(String place) throws IOException {

@@ -20,6 +20,7 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.delta.exporter.DeltaExport;
 import dev.ledgerline.delta.folder.ParquetFolder;
+import dev.ledgerline.delta.iceberg.IcebergSnapshot;
 import dev.ledgerline.delta.importer.Advice;
 import dev.ledgerline.delta.importer.DeltaImport;
 import dev.ledgerline.delta.importer.FileImport;
@@ -100,7 +101,20 @@ final class Workspace implements AutoCloseable {
     }
 
     ParquetFolder folder(Store root, String... skipped) {
-        return new ParquetFolder(root, List.of(skipped), test.resources().memory());
+        return new ParquetFolder(root, List.of(skipped), null, test.resources().memory());
+    }
+
+    ParquetFolder folderWithNull(Store root, String nullText) {
+        return new ParquetFolder(root, List.of(), nullText, test.resources().memory());
+    }
+
+    IcebergSnapshot iceberg(String metadataFile) {
+        return iceberg(metadataFile, null);
+    }
+
+    IcebergSnapshot iceberg(String metadataFile, String movedTo) {
+        return new IcebergSnapshot(
+                metadataFile, movedTo, 1 << 20, test.resources().memory());
     }
 
     String advice() {
@@ -148,7 +162,11 @@ final class Workspace implements AutoCloseable {
 
     /** The live adds, with statistics, by path. */
     SortedMap<String, JsonNode> files() {
-        JsonBuffer plan = withLedger(ledger -> print(ledger.table(TABLE).read(At.newest())));
+        return withLedger(ledger -> filesIn(ledger.table(TABLE).read(At.newest())));
+    }
+
+    static SortedMap<String, JsonNode> filesIn(View view) {
+        JsonBuffer plan = print(view);
         SortedMap<String, JsonNode> files = new TreeMap<>();
         plan.toString()
                 .lines()

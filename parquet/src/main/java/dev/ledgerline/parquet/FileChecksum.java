@@ -30,9 +30,10 @@ public final class FileChecksum {
 
     /** Takes one request. Null for a large file. */
     public static @Nullable Long ifSmall(Store folder, String path, long size) {
-        if (size > SMALL_BYTES) {
-            return null;
-        }
+        return size > SMALL_BYTES ? null : of(folder, path, size);
+    }
+
+    public static long of(Store folder, String path, long size) {
         InOrder pieces = new InOrder();
         try {
             while (pieces.summedBytes < size) {

@@ -187,6 +187,13 @@ final class Registration {
                         "%1$s has no column '%2$s' and lies in no folder named %2$s=VALUE.".formatted(path, column));
             }
             String value = stored.containsKey(column) ? stored.get(column) : named.get(column);
+            if (!stored.containsKey(column)
+                    && (HiveFolders.mayMeanNull(value)
+                            || HiveFolders.in(path).stream()
+                                    .anyMatch(
+                                            folder -> !folder.isText() && column.equalsIgnoreCase(folder.column())))) {
+                throw refusal(path, "lies in a folder whose value for '" + column + "' is in doubt: " + value + ".");
+            }
             if (Objects.equals(value, "")) {
                 throw LedgerlineException.badRequest(
                         "%s has an empty value for '%s', which a partition would keep as null."

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,13 @@ final class StatedFolders {
     private final Map<String, Column> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<Column> columns = new ArrayList<>();
 
-    /** @param values by the files that lie in such a folder */
-    record Column(String name, Map<Path, @Nullable String> values) {
+    /**
+     * The folders of one name.
+     *
+     * @param values by the files that lie in such a folder
+     * @param unreadable those whose folder's name is not UTF-8
+     */
+    record Column(String name, Map<Path, @Nullable String> values, Set<Path> unreadable) {
         Path firstFile() {
             return values.keySet().iterator().next();
         }
@@ -44,7 +51,11 @@ final class StatedFolders {
             for (HiveFolders.Folder folder :
                     HiveFolders.in(file.toAbsolutePath().normalize().toString())) {
                 if (chosen == null || chosen.stream().anyMatch(folder.column()::equalsIgnoreCase)) {
-                    byName.computeIfAbsent(folder.column(), this::add).values.put(file, folder.value());
+                    Column column = byName.computeIfAbsent(folder.column(), this::add);
+                    column.values.put(file, Objects.equals(folder.value(), options.nullText()) ? null : folder.value());
+                    if (!folder.isText()) {
+                        column.unreadable.add(file);
+                    }
                 }
             }
         }
@@ -57,7 +68,7 @@ final class StatedFolders {
     }
 
     private Column add(String name) {
-        columns.add(new Column(name, new LinkedHashMap<>()));
+        columns.add(new Column(name, new LinkedHashMap<>(), new HashSet<>()));
         return columns.get(columns.size() - 1);
     }
 

@@ -6,6 +6,7 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -37,6 +38,15 @@ public final class HardLinks {
      * @return false if there is no such file, or the file system refuses, as it does across mounts and may for another user's file
      */
     public boolean link(String name) {
+        return link(name, true);
+    }
+
+    /** The same, but false if another file has that name. */
+    public boolean linkIfFree(String name) {
+        return link(name, false);
+    }
+
+    private boolean link(String name, boolean replaces) {
         Path original = from.resolve(Names.checked(name));
         Path link = to.root().resolve(name);
         try {
@@ -47,20 +57,46 @@ public final class HardLinks {
             }
             Path folder = Folders.parent(link);
             Folders.make(folder);
-            Path temporary = folder.resolve(
-                    Names.TEMPORARY + Long.toHexString(Platform.system().randomLong()));
+            Path made = replaces ? temporaryIn(folder) : link;
             try {
-                Files.createLink(temporary, original.toRealPath());
+                Files.createLink(made, original.toRealPath());
             } catch (FileSystemException refused) {
                 to.removeIfEmpty(folder);
-                return false;
+                return Files.exists(link, NOFOLLOW_LINKS) && isSame(original, link);
             }
-            Files.move(temporary, link, StandardCopyOption.ATOMIC_MOVE);
+            if (replaces) {
+                Files.move(made, link, StandardCopyOption.ATOMIC_MOVE);
+            }
             note(folder);
             return true;
         } catch (IOException failure) {
             throw StoreException.failed("create", link.toString(), failure);
         }
+    }
+
+    /** Puts a copy in the place of a link, so that no write into the original reaches it. */
+    public void separate(String name) {
+        Path link = to.root().resolve(Names.checked(name));
+        Path copy = temporaryIn(Folders.parent(link));
+        try {
+            if ((Integer) Files.getAttribute(link, "unix:nlink") > 1) {
+                Files.copy(link, copy);
+                try (FileChannel content = FileChannel.open(copy)) {
+                    content.force(true);
+                }
+                Files.move(copy, link, StandardCopyOption.ATOMIC_MOVE);
+                note(Folders.parent(link));
+            }
+        } catch (NoSuchFileException vacuumed) {
+            // No version needs it.
+        } catch (IOException failure) {
+            throw StoreException.failed("copy", link.toString(), failure);
+        }
+    }
+
+    private static Path temporaryIn(Path folder) {
+        return folder.resolve(
+                Names.TEMPORARY + Long.toHexString(Platform.system().randomLong()));
     }
 
     private static boolean isSame(Path original, Path link) throws IOException {

@@ -1,6 +1,5 @@
-package dev.ledgerline.delta.folder;
+package dev.ledgerline.delta.importer;
 
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -16,7 +15,6 @@ import dev.ledgerline.parquet.ForeignFooter;
 import dev.ledgerline.parquet.Hazard;
 import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.Pages;
-import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredPartitions;
 import dev.ledgerline.parquet.StoredSchema;
 import java.io.IOException;
@@ -25,40 +23,41 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Compares folders' values with columns of the same names in the files. Readers take the folder's for every row. Thread-safe. */
-final class StoredValues {
+/** Compares partition values with the columns that files store. Readers take the partition's for every row. Thread-safe. */
+public final class StoredValues {
     private final Store root;
     private final MemoryBudget memory;
     private final Semaphore share;
 
-    StoredValues(Store root, MemoryBudget memory) {
+    public StoredValues(Store root, MemoryBudget memory) {
         this.root = root;
         this.memory = memory;
         share = Pages.newShare(memory, Use.PLAN);
     }
 
-    /** Reads the column where the footer proves nothing. */
-    void requireOnly(
-            @Nullable String value, StoredColumn column, StoredSchema schema, ForeignFooter footer, String path) {
+    /**
+     * Reads the column where the footer proves nothing.
+     *
+     * @param column under its name in the file, whose chunks the footer has kept
+     */
+    public boolean holdsOnly(
+            @Nullable String value, Field column, StoredSchema schema, ForeignFooter footer, String path) {
         Vector values = vectorOf(value, column.type());
-        List<Hazard> doubts = List.of();
-        if (values != null) {
-            // A table needs a column besides those that partition it.
-            List<Field> fields =
-                    List.of(Field.of(column.name(), column.type()), Field.of(column.name() + "_", column.type()));
-            TableDefinition table = TableDefinition.of(fields, List.of(column.name()));
-            StoredPartitions stored = new StoredPartitions(table, only -> values, 0, pagesOf(path));
-            footer.keptChunks().forEach(stored);
-            doubts = stored.addedTo(new Hazards(table)
-                    .of(schema, footer.layout().origin()).stream()
-                            .filter(hazard -> hazard.cause() == Hazard.Cause.BOUNDS)
-                            .toList());
+        if (values == null) {
+            return false;
         }
-        if (values == null || doubts.stream().anyMatch(hazard -> hazard.cause() != Hazard.Cause.BOUNDS)) {
-            throw LedgerlineException.badRequest(
-                    "%s/%s has a column '%s' that may hold other values than its folder's, %s.%s"
-                            .formatted(root.location(), path, column.name(), value, ParquetFolder.REMEDY));
-        }
+        // A table needs a column besides those that partition it.
+        TableDefinition table = TableDefinition.of(
+                List.of(column, Field.of(column.name() + "_", column.type())), List.of(column.name()));
+        StoredPartitions stored = new StoredPartitions(table, only -> values, 0, pagesOf(path));
+        footer.keptChunks().forEach(stored);
+        return stored
+                .addedTo(new Hazards(table)
+                        .of(schema, footer.layout().origin()).stream()
+                                .filter(hazard -> hazard.cause() == Hazard.Cause.BOUNDS)
+                                .toList())
+                .stream()
+                .allMatch(hazard -> hazard.cause() == Hazard.Cause.BOUNDS);
     }
 
     /** Null if the type has no such value. */
