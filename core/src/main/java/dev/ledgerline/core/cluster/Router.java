@@ -142,7 +142,7 @@ public final class Router {
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable TablePin pin) {
         byte[] sealed = seal(sequencer, request, pin, null);
         Pending<Reply> reply = request != null && request.isQuick()
-                ? batches.send(sequencer, sealed)
+                ? batches.send(sequencer, sealed, () -> seal(sequencer, request, pin, null))
                 : deliver(sequencer, sealed, CallOrigin.of(contextOf(pin)));
         if (request != null && request.isQuick()) {
             rehearsal.offer(() -> rehearseReceiving(sealed));
