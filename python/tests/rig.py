@@ -26,6 +26,8 @@ import pyarrow as pa
 import ledgerline
 
 LAUNCHER = os.environ["LEDGERLINE"]
+SEED, ROUNDS = int(os.environ.get("SEED", 1)), int(os.environ.get("ROUNDS", 1))
+"""For longer runs of the random tests."""
 TOKENS = {role: f"{role}-{uuid.uuid4().hex}" for role in ("admin", "write", "read")}
 TEAM_TOKEN = f"team-{uuid.uuid4().hex}"
 

@@ -52,17 +52,12 @@ class Projection:
 class OpenDataFile:
     """A file whose footer has been read. Threads may share it."""
 
-    _last_layout: Layout | None = None
-
     def __init__(self, entry: DataFile, file: CheckedFile) -> None:
         self.entry = entry
         self._file = file
         with self._errors():
             self.footer = self._file.footer()
-            layout = OpenDataFile._last_layout
-            if layout is None or not layout.schema.equals(self.footer.schema):
-                layout = OpenDataFile._last_layout = Layout(self.footer)
-        self._layout = layout
+            self._layout = Layout(self.footer)
         self.group_rows = [self.footer.row_group(group).num_rows for group in range(self.footer.num_row_groups)]
 
     @property
@@ -77,7 +72,7 @@ class OpenDataFile:
         for name in path[1:]:
             steps.append(find(steps[-1].children, name))
         with self._errors():
-            return self._layout.bounds(self.footer, [step.physical_name for step in steps], steps[-1].arrow_type())
+            return self._layout.bounds([step.physical_name for step in steps], steps[-1].arrow_type())
 
     def decoded_bytes(self, group: int, projection: Projection) -> int:
         """A guess, from below: values that are encoded by a dictionary can be much larger."""
@@ -129,7 +124,7 @@ class OpenDataFile:
         return is_sparse and projection.is_flat and b"ARROW:schema" not in (self.footer.metadata or {})
 
     def _is_coded_text(self, leaf: int, groups: Sequence[int]) -> bool:
-        if leaf not in self._layout.text_leaves:
+        if not self._layout.is_text(leaf):
             return False
         chunks = (self.footer.row_group(group).column(leaf) for group in groups)
         return all(chunk.has_dictionary_page and "DELTA" not in "".join(chunk.encodings) for chunk in chunks)
@@ -174,12 +169,12 @@ class OpenDataFile:
         rows = rows_in("us")
         if rows.num_rows != count:
             raise OSError(f"it holds {rows.num_rows} rows where its footer says {count}")
-        if self._layout.has_int96:
+        if self._layout.has_int96(leaves):
             # Microseconds drop digits, and nanoseconds wrap around outside 1677 to 2262, as the multiplication does.
             for (name, micros), (_, nanos) in zip(_times(rows), _times(rows_in("ns")), strict=True):
                 if micros.type != nanos.type and pc.multiply(micros.cast(pa.int64()), 1000) != nanos.cast(pa.int64()):
                     raise SchemaError(f"'{name}' has a timestamp that is finer than a microsecond.")
-        if self._layout.has_legacy_calendar(self.footer):
+        if self._layout.has_legacy_calendar():
             _require_modern_times(rows)
         return rows
 
