@@ -1,5 +1,6 @@
 package dev.ledgerline.rows.query;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
 import java.nio.file.Path;
@@ -13,10 +14,48 @@ final class ParquetResult {
     private static final Pattern WIDE_WHOLE =
             Pattern.compile("(\"[^\"]*\"|'[^']*')|\\b(?:U?HUGEINT|BIGNUM)(?=$|[,)\\[])");
 
+    /** Types that Parquet holds only roughly, or only for some values. */
+    private static final Pattern ROUGH =
+            Pattern.compile("\\b(INTERVAL|TIME WITH TIME ZONE|TIMETZ|TIME_NS)(?=$|[,)\\[])");
+
     private ParquetResult() {}
 
-    /** The statement that does it. */
-    static String copying(Engine engine, String sql, Path target) {
+    /** Refuses a result that would not be read back as it is. */
+    static void write(Engine engine, String sql, Path target) {
+        String select = withDecimals(engine, sql);
+        List<String> rough = engine
+                .columnsOf(select, (name, type) -> ROUGH.matcher(type).find() ? List.of(name) : List.<String>of())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        String copy = "COPY (%s) TO %s (FORMAT parquet, COMPRESSION snappy)";
+        if (rough.isEmpty()) {
+            engine.execute(copy.formatted(select, Sql.text(target.toString())));
+            return;
+        }
+        String rows = engine.keep(select);
+        try {
+            engine.execute(copy.formatted("FROM " + rows, Sql.text(target.toString())));
+        } catch (LedgerlineException e) {
+            throw e.detail().contains("negative interval") ? refusal(String.join("' or '", rough)) : e;
+        }
+        String written = "read_parquet(" + engine.fileList(List.of(target)) + ", hive_partitioning = false)";
+        for (String column : rough) {
+            String changed =
+                    "SELECT count(*) FROM (SELECT %1$s::VARCHAR FROM %2$s EXCEPT SELECT %1$s::VARCHAR FROM %3$s)";
+            if (engine.number(changed.formatted(Sql.name(column), rows, written)) > 0) {
+                throw refusal(column);
+            }
+        }
+    }
+
+    private static LedgerlineException refusal(String column) {
+        return LedgerlineException.badRequest("Parquet cannot hold the values of '" + column + "' exactly. It has no"
+                + " durations that are negative, very long or finer than a millisecond, and no offsets for times of day."
+                + " Select it as text, or as a number such as epoch_us(x).");
+    }
+
+    private static String withDecimals(Engine engine, String sql) {
         List<String> types = engine.columnsOf(sql, (name, type) -> type);
         String rows = "query(" + Sql.text(sql) + ")";
         List<String> names = engine.columnsOf("FROM " + rows, (name, type) -> name);
@@ -28,7 +67,6 @@ final class ParquetResult {
             String name = Sql.name(names.get(i));
             columns.add(exact.equals(types.get(i)) ? name : "CAST(%1$s AS %2$s) AS %1$s".formatted(name, exact));
         }
-        return "COPY (SELECT %s FROM %s) TO %s (FORMAT parquet, COMPRESSION snappy)"
-                .formatted(columns, rows, Sql.text(target.toString()));
+        return "SELECT %s FROM %s".formatted(columns, rows);
     }
 }

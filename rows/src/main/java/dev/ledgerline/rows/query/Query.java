@@ -1,6 +1,7 @@
 package dev.ledgerline.rows.query;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -19,6 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code SELECT}, bound to fixed versions of its tables. Not thread-safe. */
@@ -27,6 +31,12 @@ public final class Query implements AutoCloseable {
     private final LedgerlineClient client;
     private final Engine engine;
     private final String sql;
+
+    /** Prepares the same query anew, without reading any side of a join early. */
+    private final Supplier<Query> plain;
+
+    private final boolean isRestated;
+    private boolean hasGivenRows;
     private final Map<String, Described> described = new LinkedHashMap<>();
     private final Map<String, TableUse> uses;
     private final Map<String, TableRows> tables = new LinkedHashMap<>();
@@ -74,6 +84,8 @@ public final class Query implements AutoCloseable {
         Pushdown pushdown = new Pushdown(engine, definitions);
         sql = readsEarly ? JoinKeys.stated(engine, new EarlyReads(pushdown, definitions), exact) : exact;
         uses = pushdown.uses(sql);
+        isRestated = !sql.equals(exact);
+        plain = () -> prepare(client, text, at, false);
     }
 
     /**
@@ -111,29 +123,47 @@ public final class Query implements AutoCloseable {
 
     /** Runs the query and streams its rows to {@code reader}. */
     public List<FilesRead> read(Engine.Use<ResultSet> reader) {
-        planFiles(uses);
-        return stream(sql, reader);
+        return run(query -> query.stream(UnaryOperator.identity(), reader));
     }
 
     /** Runs the query and prints its rows. */
     public List<FilesRead> print(OutputFormat format, Writer out) {
-        planFiles(uses);
-        ResultText text = new ResultText(engine.columnsOf(sql, ResultText.Column::new), format, out, engine.scratch());
-        return stream(text.spell(sql), text::print);
+        return run(query -> {
+            List<ResultText.Column> columns = query.engine.columnsOf(query.sql, ResultText.Column::new);
+            ResultText text = new ResultText(columns, format, out, query.engine.scratch());
+            return query.stream(text::spell, text::print);
+        });
     }
 
     /** Runs the query and writes its rows as one Parquet file. */
     public List<FilesRead> writeParquet(OutputStream out) throws IOException {
-        planFiles(uses);
         Path file = engine.scratch().newPath();
-        try {
-            engine.execute(ParquetResult.copying(engine, sql, file));
-        } finally {
-            requireScansWhole();
-        }
+        List<FilesRead> reads = run(query -> {
+            try {
+                ParquetResult.write(query.engine, query.sql, file);
+            } finally {
+                query.requireScansWhole();
+            }
+            return List.copyOf(query.filesRead().values());
+        });
         Files.copy(file, out);
         out.flush();
-        return List.copyOf(filesRead().values());
+        return reads;
+    }
+
+    /** The values that were stated beside a join can fail a sound query, as by an overflow. It then runs without them. */
+    private List<FilesRead> run(Function<Query, List<FilesRead>> how) {
+        planFiles(uses);
+        try {
+            return how.apply(this);
+        } catch (LedgerlineException e) {
+            if (!isRestated || hasGivenRows || (e.code() != ErrorCode.BAD_REQUEST && e.code() != ErrorCode.INTERNAL)) {
+                throw e;
+            }
+            try (Query again = plain.get()) {
+                return again.run(how);
+            }
+        }
     }
 
     @Override
@@ -143,14 +173,19 @@ public final class Query implements AutoCloseable {
         }
     }
 
-    private List<FilesRead> stream(String select, Engine.Use<ResultSet> reader) {
+    private List<FilesRead> stream(UnaryOperator<String> spell, Engine.Use<ResultSet> reader) {
         try {
-            if (!engine.tryStream(select, reader)) {
+            boolean hasRun = engine.tryStream(spell.apply(sql), rows -> {
+                hasGivenRows = true;
+                reader.accept(rows);
+            });
+            if (!hasRun) {
                 requireScansWhole();
-                // Again, to learn the cause. The failure has taken the views with it.
-                engine.execute("ROLLBACK");
-                planFiles(uses);
-                throw engine.failureOf(select);
+                // Again, to learn the cause. The failure has taken this transaction's tables with it.
+                try (Query again = plain.get()) {
+                    again.planFiles(again.uses);
+                    throw again.engine.failureOf(spell.apply(again.sql));
+                }
             }
         } finally {
             requireScansWhole();
