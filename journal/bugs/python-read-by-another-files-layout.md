@@ -15,4 +15,4 @@ Now a footer is kept only if the file's name seals its bytes. The description of
 
 **Test.** `test_a_file_is_read_by_its_own_names_after_one_of_the_same_shape` and `test_a_name_that_comes_to_hold_other_rows_is_read_anew`.
 
-**Cost.** COST06 A large file that another writer has named takes one more request for each scan on S3.
+**Cost.** A scan of 1,000 small files with 40 columns took 3.4 to 5.6 s against 3.1 to 4.6 s, on a machine too busy to tell them apart. A large file that another writer has named takes one more request for each scan on S3.

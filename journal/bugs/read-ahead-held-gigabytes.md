@@ -12,4 +12,4 @@ Fixed.
 
 **Test.** `test_repeated_text_is_read_ahead_by_its_real_size`.
 
-**Cost.** COST11
+**Cost.** The first batches of a scan are smaller.

@@ -12,4 +12,4 @@ Fixed.
 
 **Test.** `test_every_reading_of_a_version_has_one_order`, on MinIO, and `test_a_long_plan_is_fetched_in_parts_and_has_each_file_once`.
 
-**Cost.** A late file holds back those after it, until its second request is answered. The first rows of a long plan wait for its splits and for one of them: COST14
+**Cost.** A late file holds back those after it, until its second request is answered. The first rows of a long plan wait for its splits and for one of them: 1.4 to 2.0 s for 300,000 files, against 0.5 to 0.8 s, on a busy machine.

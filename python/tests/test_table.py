@@ -365,6 +365,22 @@ class TableTest(rig.Cluster):
             self.http("PATCH", table.name, {"changeColumns": {"rename": {old: new}}})
             self.assertRaisesRegex(ledgerline.BadRequestError, "files hold as 'kg'", table.scan().to_table)
 
+    def test_a_column_that_a_file_had_before_the_table_reads_alike_with_and_without_filters(self) -> None:
+        table = self.new_table(pa.schema([("id", pa.int64()), ("box", pa.struct([("w", pa.int64())]))]))
+        table.append(pa.table({"id": [0]}))
+        file = self.location(table) / "wider.parquet"
+        pq.write_table(pa.table({"id": [1], "box": [{"w": 1, "h": 5}], "kg": [5]}), file)
+        stats = {"numRecords": 1, "minValues": {"id": 1}, "maxValues": {"id": 1}, "nullCount": {"id": 0}}
+        self.http(
+            "POST", f"{table.name}/commits", {"add": {"path": file.name, "size": file.stat().st_size, "stats": stats}}
+        )
+        self.command("alter", table.name, "--add-column", "kg long, box.h long")
+
+        for where, expected in {"kg = 5 AND box.h = 5": [1], "kg IS NULL OR box.h IS NULL": [0]}.items():
+            self.assertEqual(table.scan(where).to_table()["id"].to_pylist(), expected)
+            found = self.command("query", f"SELECT list(id) AS ids FROM {table.name} WHERE {where}", "--format=json")
+            self.assertEqual(json.loads(found), {"ids": expected})
+
     def test_changed_columns_keep_their_own_values(self) -> None:
         types = {"a": "integer", "b": "float", "note": "string"}
         self.http("PUT", "changed", {"schema": [{"name": name, "type": kind} for name, kind in types.items()]})
@@ -506,7 +522,8 @@ class TableTest(rig.Cluster):
         first, second = table.changes(0)
         self.assertEqual((first.commit, first.adds, second.commit.version), (commit, table.scan(version=1).files, 2))
         self.assertEqual(list(table.changes(2, wait_seconds=1)), [])
-        self.assertEqual(table.append(IDS.empty_table(), app="a&b", epoch=3), table.append(ONE, app="a&b", epoch=3))
+        self.assertEqual([table.append(IDS.empty_table(), app="a&b", epoch=3) for _ in range(2)], [3, 3])
+        self.assertRaisesRegex(ledgerline.ConflictError, "no repeat", table.append, ONE, app="a&b", epoch=3)
         self.assertEqual(ids(table), [1, 1])
 
     def test_refusals_have_the_codes_of_the_api(self) -> None:

@@ -68,7 +68,7 @@ class ChangedRows:
         after = self._read(added, ended)
         key = None
         if before.num_rows and after.num_rows:
-            before, after = _without_shared(before, after)
+            before, after = without_shared(before, after)
             key = self._key_of(commit)
         return pa.concat_tables(
             [
@@ -121,7 +121,7 @@ def _pieces(change: Change) -> list[Change]:
     return [change] if change.commit.data_change or not change.adds else []
 
 
-def _without_shared(before: pa.Table, after: pa.Table) -> tuple[pa.Table, pa.Table]:
+def without_shared(before: pa.Table, after: pa.Table) -> tuple[pa.Table, pa.Table]:
     """The rows that each has more often than the other."""
     rows = pa.concat_tables([before, after])
     values = {str(number): _comparable(column) for number, column in enumerate(rows.columns)}

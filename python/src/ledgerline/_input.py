@@ -49,6 +49,28 @@ def schema_of(given: Any) -> pa.Schema:
         ) from refused
 
 
+def uneven_dicts(rows: Any) -> dict[str, str]:
+    """By column, a field that some of pandas' dicts have and others lack. Lists are left alone."""
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(rows, pandas.Series):
+        paths = _uneven_paths(rows.tolist()) if rows.dtype == object else []
+    elif pandas and isinstance(rows, pandas.DataFrame):
+        columns = ((str(name), values) for name, values in rows.items() if values.dtype == object)
+        paths = [(name, *path) for name, values in columns for path in _uneven_paths(values.tolist())]
+    else:
+        paths = []
+    return {path[0]: ".".join(path) for path in paths}
+
+
+def _uneven_paths(values: list[Any]) -> list[tuple[str, ...]]:
+    dicts = [value for value in values if isinstance(value, dict)]
+    paths: list[tuple[str, ...]] = []
+    for key in dict.fromkeys(key for each in dicts for key in each):
+        name, given = key.decode() if isinstance(key, bytes) else key, [each[key] for each in dicts if key in each]
+        paths += [(name,)] if len(given) < len(dicts) else [(name, *path) for path in _uneven_paths(given)]
+    return paths
+
+
 def _from_pandas(frame: Any) -> pa.Table:
     # A named index is data. One without a name may only number the rows.
     for level, name in enumerate(frame.index.names):

@@ -84,6 +84,11 @@ def columns_of(definition: dict[str, Any]) -> list[Column]:
     return columns
 
 
+def revision_of(definition: dict[str, Any]) -> int:
+    """It grows with every change of the columns but an added one."""
+    return int(((definition.get("fieldIds") or {}).get("history") or {}).get("revision", 0))
+
+
 def _leaf_depths(column: Column) -> list[int]:
     if column.kind != "struct":
         return [0]

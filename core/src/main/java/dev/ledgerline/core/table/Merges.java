@@ -366,7 +366,9 @@ public final class Merges {
     /** The same with an epoch. If that is skipped, the merge ends without a version, as does every repeat. */
     public CommitResult commitEpoch(String id, CommitOptions stated, String app, long epoch) {
         CommitRequest.requireShort("app", app);
-        long version = commit(id, stated.withEpoch(app, epoch));
+        CommitOptions numbered = stated.withEpoch(app, epoch);
+        CommitRequest.requireFitFingerprint(numbered);
+        long version = commit(id, numbered);
         return LedgerlineException.afterWriting("The merge was answered with version " + version, () -> {
             TableState state = table.current();
             KeySearch search = new KeySearch(storage, CommitRequest.keyOfMerge(parse(id)));

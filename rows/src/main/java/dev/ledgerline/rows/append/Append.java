@@ -19,10 +19,12 @@ import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.source.Absences;
 import dev.ledgerline.rows.source.Source;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,18 +47,13 @@ public final class Append {
         }
         TableInfo existing = describeIfPresent();
         if (existing != null && hasEpoch(existing)) {
-            return AppendReport.repeatedAt(existing.version());
+            return repeated(existing, files);
         }
         try (Engine engine = Engine.open()) {
             TableDefinition definition = existing != null ? existing.definition() : define(engine, files);
             requireAgreement(definition);
-            FileWriter writer = new FileWriter(engine, definition, FileWriter.DEFAULT_FILE_BYTES);
             List<LocalFile> written = new ArrayList<>();
-            List<Path> foreign = existing == null ? files : copyOwn(engine, existing, files, writer, written);
-            Source source = Source.read(engine, definition, foreign, options.text());
-            if (!foreign.isEmpty()) {
-                written.addAll(source.run(writer::write));
-            }
+            Absences absences = write(engine, definition, existing, files, written);
             if (existing == null && !create(definition)) {
                 return copy(files);
             }
@@ -75,7 +72,7 @@ public final class Append {
                 if (!result.followsLostReply()) {
                     stored.discard();
                 }
-                return AppendReport.repeatedAt(version);
+                return repeated(table.withId(info.id()).describe(), files);
             }
             stored.keep();
             return new AppendReport(
@@ -83,9 +80,65 @@ public final class Append {
                     LocalFile.rowsOf(entries),
                     entries.size(),
                     existing == null ? definition : null,
-                    source.absences().byColumn(),
+                    absences.byColumn(),
                     false);
         }
+    }
+
+    /** Adds local data files with the rows to {@code written}. */
+    private Absences write(
+            Engine engine,
+            TableDefinition definition,
+            @Nullable TableInfo existing,
+            List<Path> files,
+            List<LocalFile> written) {
+        FileWriter writer = new FileWriter(engine, definition, FileWriter.DEFAULT_FILE_BYTES);
+        List<Path> foreign = existing == null ? files : copyOwn(engine, existing, files, writer, written);
+        Source source = Source.read(engine, definition, foreign, options.text());
+        if (!foreign.isEmpty()) {
+            written.addAll(source.run(writer::write));
+        }
+        return source.absences();
+    }
+
+    private AppendReport repeated(TableInfo info, List<Path> files) {
+        return skipped(info, files.stream().allMatch(Files::exists), engine -> {
+            List<LocalFile> written = new ArrayList<>();
+            Absences unused = write(engine, info.definition(), info, files, written);
+            return written;
+        });
+    }
+
+    private AppendReport registered(TableInfo info, List<String> locations) {
+        TableFolder folder = new TableFolder(info.location());
+        boolean isAtHand = locations.stream()
+                .allMatch(each -> each.startsWith(info.location() + "/")
+                        ? folder.store().size(each.substring(info.location().length() + 1)) >= 0
+                        : Files.exists(Path.of(each)));
+        return skipped(
+                info,
+                isAtHand,
+                engine -> folder.fetch(
+                        registration(engine, info, new Absences(info.definition()))
+                                .entriesOf(locations),
+                        engine.scratch()));
+    }
+
+    /** @param isAtHand false if the writer has deleted its files, as it may once they are in the table */
+    private AppendReport skipped(TableInfo info, boolean isAtHand, Function<Engine, List<LocalFile>> batch) {
+        CommitOptions commit = options.commit();
+        // With a fingerprint, the coordinator has compared the batches.
+        if (isAtHand && commit.app() != null && commit.epoch() != null && commit.fingerprint() == null) {
+            try (Engine engine = Engine.open()) {
+                new UsedEpoch(table.withId(info.id()), info, commit.app(), commit.epoch())
+                        .requireRepeat(engine, () -> batch.apply(engine));
+            }
+        }
+        return AppendReport.repeatedAt(info.version());
+    }
+
+    private Registration registration(Engine engine, TableInfo info, Absences absences) {
+        return new Registration(engine, info, absences, !options.text().storedTypes());
     }
 
     /** Adds copies of those that are the table's own files to {@code written}, and returns the others. */
@@ -109,17 +162,16 @@ public final class Append {
     public AppendReport register(List<String> locations) {
         TableInfo info = table.describe();
         if (hasEpoch(info)) {
-            return AppendReport.repeatedAt(info.version());
+            return registered(info, locations);
         }
         requireAgreement(info.definition());
         try (Engine engine = Engine.open()) {
             Absences absences = new Absences(info.definition());
-            List<DataFile> entries =
-                    new Registration(engine, info, absences, !options.text().storedTypes()).entriesOf(locations);
+            List<DataFile> entries = registration(engine, info, absences).entriesOf(locations);
             requireNoFolderLost(info.definition(), absences);
             CommitResult result = commitOnce(info, entries);
             return result.skipped()
-                    ? AppendReport.repeatedAt(result.version())
+                    ? registered(table.withId(info.id()).describe(), locations)
                     : new AppendReport(
                             result.version(),
                             LocalFile.rowsOf(entries),

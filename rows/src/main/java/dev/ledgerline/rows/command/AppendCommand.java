@@ -63,7 +63,8 @@ final class AppendCommand extends RowsCommand {
                 names = "--epoch",
                 required = true,
                 paramLabel = "N",
-                description = "This batch's number. One at or below the writer's last changes nothing.")
+                description =
+                        "This batch's number. A repeat is skipped, and other rows under a used number are refused.")
         private long epoch;
     }
 

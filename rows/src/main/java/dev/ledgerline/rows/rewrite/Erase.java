@@ -58,7 +58,7 @@ public final class Erase {
         info = client.table(name).describe();
         table = client.table(name).withId(info.id()).withDeletionVectors();
         erasure = table.erasure(patience);
-        driver = new MergeDriver(client, table, info, options);
+        driver = new MergeDriver(client, table, info, options, null);
         author = options.author();
         this.patience = patience;
         CharPadding.requireRemoved(info.definition());

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares merges, overwrites, updates and deletes of one table: checks what the user gave, and derives the condition to
@@ -30,16 +31,17 @@ public final class Rewrites {
     private final MergeDriver driver;
 
     public Rewrites(LedgerlineClient client, String name, RewriteOptions options) {
-        this(client, name, client.table(name).describe(), options);
+        this(client, name, client.table(name).describe(), options, null);
     }
 
-    Rewrites(LedgerlineClient client, String name, TableInfo info, RewriteOptions options) {
+    /** @param readVersion what a change with a source replaces, or null for the newest version */
+    Rewrites(LedgerlineClient client, String name, TableInfo info, RewriteOptions options, @Nullable Long readVersion) {
         table = client.table(name).withId(info.id()).withDeletionVectors();
         this.info = info;
         definition = info.definition();
         // Such a change may plan no file, and so would never be refused by the coordinator.
         CharPadding.requireRemoved(definition);
-        driver = new MergeDriver(client, table, info, options);
+        driver = new MergeDriver(client, table, info, options, readVersion);
     }
 
     public RewriteReport delete(String where) {

@@ -3,6 +3,7 @@ package dev.ledgerline.rows.rewrite;
 import static dev.ledgerline.rows.rewrite.RowChange.required;
 import static java.util.function.Function.identity;
 
+import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Statement;
@@ -26,7 +27,7 @@ public final class Statements implements StatementHandler {
 
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
-    private static final TextOptions AS_STAGED = TextOptions.DEFAULTS.withFolderColumns(List.of());
+    static final TextOptions AS_STAGED = TextOptions.DEFAULTS.withFolderColumns(List.of());
 
     record Outcome(String merge, long readVersion, boolean byRow, long inserted, long updated, long deleted) {}
 
@@ -35,8 +36,16 @@ public final class Statements implements StatementHandler {
         RowChange change = RowChange.parse(statement.change());
         TableClient table = client.table(statement.table()).withId(statement.tableId());
         TableInfo info = table.describe();
-        Rewrites rewrites =
-                new Rewrites(client, statement.table(), info, new RewriteOptions(false, 0, false, change.author()));
+        Long readVersion = change.readVersion();
+        if ((change.schemaRevision() != null
+                        && change.schemaRevision() != info.definition().revision())
+                || (readVersion != null
+                        && table.describe(At.version(readVersion)).definition().schemaId()
+                                != info.definition().schemaId())) {
+            throw MergeDriver.columnsChanged(info);
+        }
+        RewriteOptions options = new RewriteOptions(readVersion != null, 0, false, change.author());
+        Rewrites rewrites = new Rewrites(client, statement.table(), info, options, readVersion);
         PreparedMerge merge =
                 switch (required(change.operation(), "operation")) {
                     case Work.DELETE -> rewrites.delete(required(change.where(), "where"), identity());

@@ -21,6 +21,7 @@ import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
+import dev.ledgerline.rows.source.Source;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,7 +198,10 @@ public final class Task {
 
     private void insert(Path source) {
         String rows = "FROM read_parquet(" + engine.fileList(List.of(source)) + ", hive_partitioning = false)";
-        insertedRows = store(FileWriter.requireRows(writer.write(rows), engine.number("SELECT count(*) " + rows)));
+        long count = engine.number("SELECT count(*) " + rows);
+        // By name, since the table may have gained a column after the rows were staged.
+        Source staged = Source.read(engine, table, List.of(source), Statements.AS_STAGED);
+        insertedRows = store(FileWriter.requireRows(staged.run(writer::write), count));
     }
 
     private void upsert(Work.Upsert work, Path source, int number, int tasks) {
