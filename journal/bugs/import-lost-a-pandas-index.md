@@ -14,3 +14,5 @@ An Iceberg import does not ask, since Iceberg's readers do not see the range eit
 **Test.** `FolderImportTest.foldersOfPyArrowDuckDbAndPolarsAreReadOrRefusedByName`.
 
 **Cost.** The start of that entry is parsed for each file.
+
+`append`, `--register` and `merge` lost such an index in the same way, and refuse it too. So does Python for an Arrow table that has the range in its metadata. `test_an_index_that_pandas_keeps_as_a_range_is_never_dropped` shows it.

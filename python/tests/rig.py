@@ -127,6 +127,12 @@ class Cluster(unittest.TestCase):
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         return done.stdout
 
+    def refusal(self, *arguments: str) -> str:
+        """What a command says of its bad input."""
+        done = subprocess.run([LAUNCHER, *arguments, "--coordinator", self.url], capture_output=True, text=True)
+        self.assertEqual(done.returncode, 2, done.stdout + done.stderr)
+        return done.stderr
+
     def http(self, method: str, route: str, *lines: object) -> Any:
         content = "\n".join(map(json.dumps, lines)).encode() or None
         headers = {"Authorization": f"Bearer {TOKENS['admin']}"}

@@ -275,6 +275,22 @@ class TableTest(rig.Cluster):
         table.append(series.rename_axis("wall"))
         self.assertEqual(ids(table, "wall = '2026-12-02'"), [2])
 
+    def test_an_index_that_pandas_keeps_as_a_range_is_never_dropped(self) -> None:
+        frame = pd.DataFrame({"kg": [1, 2]}, pd.RangeIndex(100, 102, name="id"))
+        table = self.new_table(pa.schema([("id", pa.int64()), ("kg", pa.int64())]))
+        file = self.location(table) / "range.parquet"
+        frame.to_parquet(file)
+
+        self.assertRaisesRegex(ledgerline.SchemaError, "pandas index 'id'", table.append, pq.read_table(file))
+        for way in (
+            ["append", str(file)],
+            ["append", "--register", str(file)],
+            ["merge", "--on=kg", f"--source={file}"],
+        ):
+            self.assertIn("pandas index 'id'", self.refusal(way[0], table.name, *way[1:]))
+        table.append(frame)
+        self.assertEqual(ids(table), [100, 101])
+
     def test_binary_takes_bytes_and_not_the_addresses_of_objects(self) -> None:
         table = self.new_table(pa.schema([("raw", pa.binary())]))
         objects = pl.DataFrame({"raw": pl.Series([b"ab"], dtype=pl.Object)})

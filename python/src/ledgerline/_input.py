@@ -22,7 +22,10 @@ def as_arrow(rows: Any) -> pa.Table:
             table = _from_pandas(rows)
         else:
             table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+            _require_index_stored(table)
         if pandas and isinstance(rows, pandas.Series):
+            if named := [name for name in rows.index.names if name is not None]:
+                raise SchemaError(f"The series has the index '{named[0]}', which would be lost. Give a DataFrame.")
             _require_unchanged(rows, "", pa.struct(table.schema))
         table.validate(full=True)
     except (TypeError, ValueError, OverflowError, pa.ArrowNotImplementedError) as refused:
@@ -69,6 +72,16 @@ def _uneven_paths(values: list[Any]) -> list[tuple[str, ...]]:
         name, given = key.decode() if isinstance(key, bytes) else key, [each[key] for each in dicts if key in each]
         paths += [(name,)] if len(given) < len(dicts) else [(name, *path) for path in _uneven_paths(given)]
     return paths
+
+
+def _require_index_stored(table: pa.Table) -> None:
+    """pandas notes evenly spaced numbers as a range, which says nothing once rows have been filtered or sorted."""
+    for index in (table.schema.pandas_metadata or {}).get("index_columns", []) if table.num_rows else ():
+        if isinstance(index, dict) and index.get("name") not in (None, *table.column_names):
+            raise SchemaError(
+                f"The rows have the pandas index '{index['name']}' only as a range in their metadata, so its values"
+                " would be lost. Give their to_pandas(), or leave it out with replace_schema_metadata()."
+            )
 
 
 def _from_pandas(frame: Any) -> pa.Table:

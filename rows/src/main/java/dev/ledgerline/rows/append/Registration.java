@@ -67,6 +67,7 @@ final class Registration {
             List<Described> footers =
                     FooterStatistics.of(table).read(LocalFile.paths(batch), LocalFile.locations(batch));
             List<ParquetFile> opened = footers.stream().map(Described::file).toList();
+            opened.forEach(file -> file.layout().requireIndexStored(file.name()));
             for (ParquetGroup group : ParquetGroup.of(engine, opened, FileScan.REMEDY)) {
                 entries.addAll(describe(group, batch, footers));
             }

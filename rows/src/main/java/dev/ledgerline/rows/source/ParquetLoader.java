@@ -30,7 +30,9 @@ final class ParquetLoader {
     private ParquetLoader() {}
 
     static List<ParquetGroup> open(Engine engine, List<Path> files, TextOptions options) {
-        return ParquetGroup.of(engine, ParquetFile.open(files), "Convert it first.").stream()
+        List<ParquetFile> opened = ParquetFile.open(files);
+        opened.forEach(file -> file.layout().requireIndexStored(file.name()));
+        return ParquetGroup.of(engine, opened, "Convert it first.").stream()
                 .map(group -> group.asInput(!options.storedTypes()))
                 .toList();
     }
