@@ -256,6 +256,7 @@
                   <forkedProcessTimeoutInSeconds>900</forkedProcessTimeoutInSeconds>
                   <environmentVariables>
                     <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+                    <LEDGERLINE_REQUIRE_FILES>false</LEDGERLINE_REQUIRE_FILES>
                   </environmentVariables>
                   <systemPropertyVariables>
                     <checkout>${maven.multiModuleProjectDirectory}</checkout>

@@ -34,6 +34,7 @@ TEAM_TOKEN = f"team-{uuid.uuid4().hex}"
 for _name in [name for name in os.environ if name.startswith(("AWS_", "MINIO_", "LEDGERLINE_"))]:
     del os.environ[_name]
 os.environ.update(AWS_EC2_METADATA_DISABLED="true", LEDGERLINE_TOKEN=TOKENS["admin"], no_proxy="127.0.0.1")
+os.environ.update(LEDGERLINE_REQUIRE_FILES="false")  # Some tests commit entries alone.
 
 
 def silence(seconds: float) -> Any:

@@ -52,6 +52,9 @@ final class ClusterCommand implements Callable<Integer> {
     @Mixin
     private ProofOption proof = new ProofOption();
 
+    @Mixin
+    private RequireFilesOption requireFiles = new RequireFilesOption();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (coordinators < 1 || workers < 0) {
@@ -71,7 +74,8 @@ final class ClusterCommand implements Callable<Integer> {
                     "--memory",
                     memory,
                     "--proof",
-                    proof.value().name()));
+                    proof.value().name(),
+                    "--require-files=" + requireFiles.value()));
         }
         List<String> urls = new ArrayList<>();
         for (Process coordinator : started) {

@@ -29,6 +29,9 @@ final class CoordinatorCommand implements Callable<Integer> {
     @Mixin
     private ProofOption proof = new ProofOption();
 
+    @Mixin
+    private RequireFilesOption requireFiles = new RequireFilesOption();
+
     @Option(
             names = "--listen",
             paramLabel = "HOST:PORT",
@@ -94,7 +97,8 @@ final class CoordinatorCommand implements Callable<Integer> {
                 .withTokenFile(tokenFile)
                 .withTls(tls())
                 .withPlainHttp(plainHttp)
-                .withProof(proof.value());
+                .withProof(proof.value())
+                .withRequiresFiles(requireFiles.value());
     }
 
     private CoordinatorConfig.@Nullable Tls tls() {

@@ -16,8 +16,10 @@ public final class Ingest {
     private Ingest() {}
 
     public static void main(String[] arguments) {
-        TableDefinition definition =
-                TableDefinition.of(List.of(Field.of("weight_kg", DataType.parse("double"))), List.of());
+        // This example stores no files. A real writer stores each before its commit, and leaves requiringFiles out.
+        TableDefinition definition = TableDefinition.of(
+                        List.of(Field.of("weight_kg", DataType.parse("double"))), List.of())
+                .requiringFiles(false);
         try (LedgerlineClient client = LedgerlineClient.connect(arguments[0])) {
             TableClient table = client.create("example", definition);
 

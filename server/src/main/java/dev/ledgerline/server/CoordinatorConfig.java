@@ -1,5 +1,6 @@
 package dev.ledgerline.server;
 
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.tenure.ReadProof;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param heapBytes how much of the Java heap this coordinator may fill
  * @param tokenFile lines of {@code read|write|admin TOKEN}; required unless {@code listen} is a loopback address
  * @param plainHttp whether it may take tokens without {@code tls} beyond loopback
+ * @param requiresFiles whether the tables that it creates need their files, unless their definitions say
  */
 public record CoordinatorConfig(
         String store,
@@ -26,7 +28,8 @@ public record CoordinatorConfig(
         @Nullable Path tokenFile,
         @Nullable Tls tls,
         boolean plainHttp,
-        ReadProof proof) {
+        ReadProof proof,
+        boolean requiresFiles) {
 
     /** A certificate chain and its private key, both as PEM files. */
     public record Tls(Path certificate, Path key) {}
@@ -35,46 +38,151 @@ public record CoordinatorConfig(
     public static CoordinatorConfig of(String store, Path localDir) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         return new CoordinatorConfig(
-                store, localDir, "127.0.0.1:0", null, 20L << 30, heapBytes, null, null, false, ReadProof.STORE);
+                store,
+                localDir,
+                "127.0.0.1:0",
+                null,
+                20L << 30,
+                heapBytes,
+                null,
+                null,
+                false,
+                ReadProof.STORE,
+                TableProperties.requireFilesByDefault());
     }
 
     public CoordinatorConfig withListen(String listen) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 
     public CoordinatorConfig withAdvertisedUrl(@Nullable String advertisedUrl) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 
     public CoordinatorConfig withSpillCapBytes(long spillCapBytes) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 
     public CoordinatorConfig withHeapBytes(long heapBytes) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 
     public CoordinatorConfig withTokenFile(@Nullable Path tokenFile) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 
     public CoordinatorConfig withTls(@Nullable Tls tls) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 
     public CoordinatorConfig withPlainHttp(boolean plainHttp) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
+    }
+
+    public CoordinatorConfig withRequiresFiles(boolean requiresFiles) {
+        return new CoordinatorConfig(
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 
     public CoordinatorConfig withProof(ReadProof proof) {
         return new CoordinatorConfig(
-                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
+                store,
+                localDir,
+                listen,
+                advertisedUrl,
+                spillCapBytes,
+                heapBytes,
+                tokenFile,
+                tls,
+                plainHttp,
+                proof,
+                requiresFiles);
     }
 }

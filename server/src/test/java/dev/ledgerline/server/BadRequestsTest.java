@@ -241,6 +241,7 @@ class BadRequestsTest {
                     // is asked.
                     .filter(file -> !file.toString().contains("store/.ledgerline-"))
                     .filter(file -> !file.toString().contains("/0-reached"))
+                    .filter(file -> !file.getFileName().toString().startsWith("ledgerline-slots"))
                     .sorted()
                     .toList();
         }

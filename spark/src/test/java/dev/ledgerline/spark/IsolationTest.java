@@ -127,7 +127,8 @@ class IsolationTest extends OnSpark {
     void serializableStopsNoBlindAppendAndNothingInAnotherPartition() throws Exception {
         sql(
                 "CREATE TABLE ledger.serial (id INT, part STRING) PARTITIONED BY (part) TBLPROPERTIES (isolation = 'serializable')");
-        assertThat(client.table("serial").describe().properties()).isEqualTo(Map.of("isolation", "serializable"));
+        assertThat(client.table("serial").describe().properties())
+                .isEqualTo(Map.of("isolation", "serializable", "requireFiles", "true"));
 
         overtakenWhileItRuns("INSERT INTO %s VALUES (1, 'a')", "ledger.serial").assertCommandExecuted();
         overtakenWhileItRuns("UPDATE %s SET id = 2 WHERE part = 'a'", "ledger.serial")

@@ -347,6 +347,13 @@ public record TableDefinition(
                 keyColumns);
     }
 
+    /** This definition with {@link TableProperties#REQUIRE_FILES}, unless it states that already or has no room for it. */
+    public TableDefinition requiringFiles(boolean areRequired) {
+        return TableProperties.canSettleFiles(properties)
+                ? withProperties(Map.of(TableProperties.REQUIRE_FILES, Boolean.toString(areRequired)))
+                : this;
+    }
+
     public TableDefinition withIndexColumns(List<String> names) {
         return new TableDefinition(
                 schema,

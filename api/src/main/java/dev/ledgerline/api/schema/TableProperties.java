@@ -27,8 +27,11 @@ public final class TableProperties {
     /** {@code true} lets writers mark rows as deleted. Once set it stays, as {@code false}, since files may still have vectors. */
     public static final String DELETION_VECTORS = "deletionVectors";
 
-    /** Whether a commit needs the files that it adds. If unset, it does once most live entries have theirs. */
+    /** Whether a commit needs the files that it adds. Every table states it, but for one that an earlier release left. */
     public static final String REQUIRE_FILES = "requireFiles";
+
+    /** Gives {@link #REQUIRE_FILES} to the tables that a process creates, where their definitions leave it out. */
+    public static final String REQUIRE_FILES_VARIABLE = "LEDGERLINE_REQUIRE_FILES";
 
     /** All that have a meaning. A new one must be listed here. */
     static final List<String> SETTINGS = List.of(
@@ -94,6 +97,29 @@ public final class TableProperties {
         } catch (DateTimeParseException e) {
             return Duration.ZERO;
         }
+    }
+
+    /** Null if they do not say. */
+    public static @Nullable Boolean requiresFiles(Map<String, String> properties) {
+        String stated = properties.get(REQUIRE_FILES);
+        return "true".equals(stated) || "false".equals(stated) ? Boolean.valueOf(stated) : null;
+    }
+
+    /** Whether they do not say whether files are required, and have the room to. */
+    public static boolean canSettleFiles(Map<String, String> properties) {
+        return requiresFiles(properties) == null
+                && (properties.size() < MAX_COUNT || properties.containsKey(REQUIRE_FILES));
+    }
+
+    /** What {@link #REQUIRE_FILES_VARIABLE} says, and true without it. */
+    public static boolean requireFilesByDefault() {
+        String stated = System.getenv(REQUIRE_FILES_VARIABLE);
+        if (stated == null || stated.isEmpty() || stated.equalsIgnoreCase("true")) {
+            return true;
+        } else if (stated.equalsIgnoreCase("false")) {
+            return false;
+        }
+        throw LedgerlineException.badRequest(REQUIRE_FILES_VARIABLE + " can only be true or false.");
     }
 
     public static boolean isSerializable(Map<String, String> properties) {

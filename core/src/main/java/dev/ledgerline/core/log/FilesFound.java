@@ -8,11 +8,11 @@ public enum FilesFound {
     @Tag("a")
     ALL,
 
-    /** All but the placeholders. */
+    /** All but those too small for Parquet, which have no rows to lose. */
     @Tag("r")
     REAL;
 
     public boolean includes(long size) {
-        return this == ALL || !LiveSample.isPlaceholder(size);
+        return this == ALL || size >= LiveSample.LEAST_PARQUET_BYTES;
     }
 }

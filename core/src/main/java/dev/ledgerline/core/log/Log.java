@@ -27,7 +27,6 @@ public final class Log {
     private final Terms terms;
     private final Strays strays;
     private final Floors floors;
-    private final CopyWatch copyWatch;
     private final TermMarkers markers;
     private final LossNotices notices;
     private final Milestones milestones;
@@ -42,7 +41,6 @@ public final class Log {
         this.silence = new Silence(storage.platform());
         this.terms = new Terms(store);
         this.strays = new Strays(store);
-        this.copyWatch = new CopyWatch(store, binding, storage.platform());
         this.floors = new Floors(store, strays);
         this.notices = new LossNotices(store);
         this.milestones = new Milestones(binding);
@@ -53,10 +51,6 @@ public final class Log {
 
     public String nameOf(long slot) {
         return terms.nameOf(slot).objectName();
-    }
-
-    public CopyWatch copyWatch() {
-        return copyWatch;
     }
 
     public Terms terms() {

@@ -36,7 +36,6 @@ public final class Audit {
         check.heedNotices();
         log.retryStandIns();
         if (listsSlots) {
-            log.copyWatch().look();
             Optional.ofNullable(known.lastTerm()).ifPresent(liveness::audit);
         }
         if (listsSlots && known.identity() != null && check.requireBase(LogCheck.lastOf(known))) {

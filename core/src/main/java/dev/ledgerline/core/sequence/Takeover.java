@@ -98,7 +98,7 @@ public final class Takeover {
         asHeir(seen, () -> {
             head.check().requireRunning();
             seen.features().requireWritable();
-            head.check().together(liveness::lookAtOwnTenure, log.copyWatch()::look);
+            liveness.lookAtOwnTenure();
             Entry.Fence fence = fenceAfter(seen, liveness.newTenuredTerm(), address);
             asked.accept(fence);
             head.passEndOf(Objects.requireNonNull(seen.sequencer()));
@@ -310,8 +310,7 @@ public final class Takeover {
                             found.set(endOfTerm.find(seen));
                         },
                         () -> new VacuumWitnesses(storage.store()).ensureOne(seen),
-                        liveness::lookAtOwnTenure,
-                        log.copyWatch()::look);
+                        liveness::lookAtOwnTenure);
         TableState end = found.get();
         Entry.Fence fence = end == null
                 ? null
@@ -322,9 +321,6 @@ public final class Takeover {
             return;
         }
         TableState fenced = head.passFence(end);
-        if (fenced.slot() == 0) {
-            log.copyWatch().look();
-        }
         lead(new Sequencer(storage, log, head, leadership, fence, fenced), fenced, lastStep);
     }
 

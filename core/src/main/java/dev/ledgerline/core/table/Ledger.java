@@ -76,12 +76,19 @@ public final class Ledger implements AutoCloseable {
     private final PeerRequests peerRequests;
     private final MemberCaches caches;
     private final Resignation resignation;
+    private final boolean requiresFiles;
 
     public Ledger(Store root, Resources resources, Peers peers) {
         this(root, resources, peers, ReadProof.STORE);
     }
 
     public Ledger(Store root, Resources resources, Peers peers, ReadProof proof) {
+        this(root, resources, peers, proof, TableProperties.requireFilesByDefault());
+    }
+
+    /** @param requiresFiles for the tables that it creates, unless their definitions say */
+    public Ledger(Store root, Resources resources, Peers peers, ReadProof proof, boolean requiresFiles) {
+        this.requiresFiles = requiresFiles;
         this.root = root;
         this.resources = resources;
         this.planner = new Planner(resources);
@@ -161,7 +168,8 @@ public final class Ledger implements AutoCloseable {
         String request = "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8);
         String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
         String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
-        String id = names.create(names.keyOf(requireName(name), request, key), fresh, definition);
+        String id = names.create(
+                names.keyOf(requireName(name), request, key), fresh, definition.requiringFiles(requiresFiles));
         return new Table(name, id, null, finder, names);
     }
 

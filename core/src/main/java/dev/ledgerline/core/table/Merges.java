@@ -303,15 +303,16 @@ public final class Merges {
         misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
         TableState state = table.head().peek();
         MergeObjects objects = new MergeObjects(storage, merge);
+        Results results = new Results(table);
         if (Folds.willTake(state, merge, result)) {
-            TaskResult found = new Results(table).lookUp(result).leftToFold();
-            return () -> objects.writeResult(task, found, inlineIds, adds -> null);
+            TaskResult found = results.lookUp(result).leftToFold();
+            return () -> objects.writeResult(task, results.lookForFiles(found), inlineIds, adds -> null);
         } else if (result.adds().size() == 1) {
             // Several runs become one as they are stored.
             IndexAhead.ahead(storage, planner, state, result.adds());
         }
-        TaskResult found = new Results(table).lookUp(result);
-        return () -> objects.writeResult(task, found, inlineIds, this::indexForAll);
+        TaskResult found = results.lookUp(result);
+        return () -> objects.writeResult(task, results.lookForFiles(found), inlineIds, this::indexForAll);
     }
 
     private ResultIndexes.@Nullable Stored indexForAll(RunRef adds) {

@@ -39,7 +39,7 @@ class ReplacedFolderTest {
         folder = temporary;
         store = Stores.open(folder.toString(), resources.resources());
         try (Ledger first = open()) {
-            first.create(NAME, TableFixture.DEFINITION);
+            first.create(NAME, TableFixture.FILES_REQUIRED);
             commit(first, "kept");
         }
         for (Path path : tree(NAME)) {
@@ -107,7 +107,7 @@ class ReplacedFolderTest {
     void aCopyWithTheSameLogTakesNoCommitOfAFileThatItLacks() throws IOException {
         swapInACopyWithoutOneFile();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
 
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
@@ -119,7 +119,7 @@ class ReplacedFolderTest {
         swapInACopyWithoutOneFile();
         serving = open();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
     }
@@ -175,7 +175,10 @@ class ReplacedFolderTest {
         return Ledger.embedded(store, resources.resources());
     }
 
-    private static long commit(Ledger ledger, String path) {
+    private long commit(Ledger ledger, String path) {
+        if (Files.isDirectory(folder.resolve(NAME)) && !path.equals("own")) {
+            storeFiles(path);
+        }
         return TableFixture.commit(ledger.table(NAME), Edit.add(path, 1), true, CommitOptions.NONE);
     }
 

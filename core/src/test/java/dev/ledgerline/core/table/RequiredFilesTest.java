@@ -7,25 +7,34 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
-import dev.ledgerline.core.log.snapshot.LiveSample;
+import dev.ledgerline.core.cluster.Peers;
+import dev.ledgerline.core.disk.TestResources;
+import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.runtime.IoClass;
+import dev.ledgerline.core.sequence.TableLog;
+import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
+import dev.ledgerline.core.tenure.ReadProof;
+import dev.ledgerline.core.write.commit.KeySearch;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,11 +42,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A commit needs its files, unless its table has entries alone. */
+/** A commit needs its files, unless its table says otherwise. */
 class RequiredFilesTest {
     private static final long SIZE = 500;
 
-    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
+    private final Cluster cluster = new Cluster(TableFixture.FILES_REQUIRED);
     private final Cluster.Node node = cluster.start("a");
 
     @AfterEach
@@ -72,6 +81,33 @@ class RequiredFilesTest {
     private void state(String requireFiles) {
         Map<String, String> properties = Collections.singletonMap(TableProperties.REQUIRE_FILES, requireFiles);
         node.table().alter(new TableChange(List.of(), null, properties), CommitOptions.NONE);
+    }
+
+    /** Leaves the table as release 0.5.0 would have. */
+    private void unsettle() {
+        TableLog log = node.table().log();
+        TableDefinition silent = log.current()
+                .definition()
+                .withProperties(Collections.singletonMap(TableProperties.REQUIRE_FILES, null));
+        log.sequencer()
+                .submit(draft -> List.of(new Entry.Commit(
+                        draft.version() + 1,
+                        draft.timeMillis(),
+                        "alter",
+                        null,
+                        null,
+                        Change.EMPTY,
+                        List.of(),
+                        KeySearch.hash("unsettle"),
+                        false,
+                        silent,
+                        null,
+                        null,
+                        null)));
+    }
+
+    private @Nullable String stated() {
+        return cluster.start("b").table().describe(At.newest()).properties().get(TableProperties.REQUIRE_FILES);
     }
 
     private static void assertLacks(String path, ThrowingCallable commit) {
@@ -115,7 +151,9 @@ class RequiredFilesTest {
     @Test
     @Timeout(60)
     void aBacklogOfCommitsSharesOneSampleOfATableOfEntriesAlone() throws InterruptedException {
+        state("false");
         send(adds("entry-", 1000));
+        unsettle();
         Predicate<StoreStep> sampling = Kind.READ.of("/entry-");
         List<StoreStep> steps = node.store.recordSteps();
         // The test's clock lets nobody wait for a turn at the log, so either commit may then be refused.
@@ -132,7 +170,7 @@ class RequiredFilesTest {
         var unused = catchThrowable(() -> send(Edit.add("first", SIZE)));
         second.join();
 
-        assertThat(steps).filteredOn(sampling).hasSize(LiveSample.USUAL_FILES);
+        assertThat(steps).filteredOn(sampling).hasSize(128);
     }
 
     @Test
@@ -162,93 +200,158 @@ class RequiredFilesTest {
     }
 
     @Test
-    void aTableOfEntriesAloneIsSoonAskedNothing() {
-        send(adds("entry-", 100));
-        send(Edit.add("entry-a", SIZE));
+    void aLargeMergeIsLookedForAsItsResultsArriveAndOnlySampledAtItsCommit() {
+        Merges merges = node.table().merges();
+        String merge = merges.open(MergeRequest.of("FALSE", 2)).id();
         List<StoreStep> steps = node.store.recordSteps();
+        for (int task = 0; task < 2; task++) {
+            store(adds("m" + task + "-", 3000));
+            node.handIn(merge, task, adds("m" + task + "-", 3000));
+        }
+        assertThat(looksAt("m", steps)).hasSize(6000);
+        steps.clear();
 
-        IntStream.range(0, 20).forEach(i -> send(Edit.add("entry-b" + i, SIZE)));
+        assertThat(merges.commit(merge)).isEqualTo(1);
 
-        assertThat(node.version()).isEqualTo(22);
-        assertThat(steps).noneMatch(step -> step.name().startsWith("t/entry-"));
+        assertThat(looksAt("m", steps)).hasSize(1024);
+    }
+
+    @ParameterizedTest(name = "lost before its result: {0}")
+    @ValueSource(booleans = {true, false})
+    void aLargeMergeThatLacksFilesIsRefused(boolean isBefore) {
+        Merges merges = node.table().merges();
+        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
+        Edit result = adds("m", 5000);
+        store(result);
+        Runnable loss = () -> cluster.store.delete(IntStream.range(2340, isBefore ? 2341 : 2350)
+                .mapToObj(i -> cluster.dataFile("m" + i))
+                .toList());
+        if (isBefore) {
+            loss.run();
+        }
+        node.handIn(merge, 0, result);
+        loss.run();
+
+        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("'m234");
     }
 
     @Test
-    void itNeedsFilesOnceMostOfItsEntriesHaveThem() {
-        send(adds("entry-", 100));
-        send(Edit.add("entry-a", SIZE));
-        store(adds("real-", 300));
-        send(adds("real-", 300));
-
-        assertLacks("x", () -> send(Edit.add("x", SIZE)));
-    }
-
-    @Test
-    void aRestoreCanBringTheRuleBack() {
-        append(1);
+    void aResultThatCameWhileNoFileWasRequiredIsNotTakenForFound() {
         state("false");
-        send(adds("entry-", 100));
-        state(null);
-        send(Edit.add("entry-a", SIZE));
-
-        node.table().restore(1, CommitOptions.NONE);
-
-        assertLacks("x", () -> send(Edit.add("x", SIZE)));
-    }
-
-    @Test
-    void aFewLostFilesDoNotLiftTheRule() {
-        append(5);
-        cluster.store.delete(List.of(cluster.dataFile("file-1"), cluster.dataFile("file-5")));
-
-        assertLacks("x", () -> send(Edit.add("x", SIZE)));
-    }
-
-    @Test
-    void thePropertyDecidesEitherWay() {
+        Merges merges = node.table().merges();
+        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
+        store(adds("m", 5000));
+        cluster.store.delete(List.of(cluster.dataFile("m2341")));
+        node.handIn(merge, 0, adds("m", 5000));
         state("true");
-        assertLacks("first", () -> send(Edit.add("first", SIZE)));
-        store(Edit.add("first", SIZE));
-        send(Edit.add("first", SIZE));
 
-        state("false");
-        List<StoreStep> steps = node.store.recordSteps();
-
-        assertThat(send(Edit.add("later", SIZE))).isEqualTo(4);
-        assertThat(steps).noneMatch(step -> step.name().equals("t/later"));
-        assertRefused(ErrorCode.BAD_REQUEST, () -> state("no"));
+        assertLacks("m2341", () -> merges.commit(merge));
     }
 
     @Test
-    void placeholdersMayFollowRealFilesAndDoNotLiftTheRule() {
-        commit(adds("real-", 2));
+    void manyFilesAreLookedForAsBulkWork() {
+        store(adds("many-", 300));
+        Set<IoClass> classes = ConcurrentHashMap.newKeySet();
+        node.pauseAt(Kind.READ.of("/many-"), () -> classes.add(IoClass.current()));
 
-        IntStream.range(0, 10).forEach(i -> send(Edit.add("placeholder-" + i, 11)));
+        send(adds("many-", 300));
 
-        assertLacks("x", () -> send(Edit.add("x", 12)));
+        assertThat(classes).containsExactly(IoClass.BULK);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 11})
-    void standInsDoNotBringTheRule(int bytes) {
-        cluster.store.create(cluster.dataFile("stand-in"), ByteBuffer.allocate(bytes));
-        send(Edit.add("stand-in", SIZE));
+    @CsvSource({"true,,true", "false,,false", "true,false,false", "false,true,true"})
+    void aNewTableStatesWhatItsDefinitionOrElseItsProcessSays(boolean byDefault, String given, String stored) {
+        try (TestResources resources = TestResources.inline(96 << 20);
+                Ledger ledger =
+                        new Ledger(new MemoryStore(), resources.resources(), Peers.NONE, ReadProof.STORE, byDefault)) {
+            Table table = ledger.create(
+                    "new",
+                    TableFixture.DEFINITION.withProperties(
+                            Collections.singletonMap(TableProperties.REQUIRE_FILES, given)));
 
-        assertThat(send(Edit.add("x", SIZE))).isEqualTo(2);
+            assertThat(table.describe(At.newest()).properties()).containsEntry(TableProperties.REQUIRE_FILES, stored);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, SIZE})
+    void anEmptyTableAndOneThatWasEmptiedNeedTheirFiles(long size) {
+        assertRefused(ErrorCode.CONFLICT, () -> send(Edit.add("first", size)))
+                .hasMessageContainingAll("'first'", "ledgerline alter t --property requireFiles=false");
+        append(1);
+        send(Edit.remove("file-1"));
+
+        assertLacks("next", () -> send(Edit.add("next", size)));
     }
 
     @Test
-    void aPlaceholderAmongStoredOnesNeedsItsFileOnlyWhereTheLookIsFree() {
-        commit(Edit.add("stored", 1));
-        assertLacks("x", () -> send(Edit.add("x", 1)));
+    void lostFilesDoNotLiftTheRule() {
+        append(2);
+        cluster.store.delete(List.of(cluster.dataFile("file-1"), cluster.dataFile("file-2")));
 
-        node.store.moveFarAway();
+        assertLacks("x", () -> send(Edit.add("x", SIZE)));
+    }
+
+    @Test
+    void aStatedFalseIsNeverOverriddenAndUnsettingItGivesTrue() {
+        append(3);
+        state("false");
         List<StoreStep> steps = node.store.recordSteps();
-        assertThat(send(Edit.add("x", 1))).isEqualTo(2);
-        assertThat(looksAt("x", steps)).isEmpty();
 
-        state("true");
-        assertLacks("y", () -> send(Edit.add("y", 1)));
+        assertThat(send(Edit.add("later", SIZE))).isEqualTo(5);
+        assertThat(looksAt("", steps)).noneMatch(step -> step.name().equals("t/later"));
+        assertRefused(ErrorCode.BAD_REQUEST, () -> state("no"));
+
+        state(null);
+        assertThat(stated()).isEqualTo("true");
+    }
+
+    @ParameterizedTest(name = "{0} entries alone, {1} with files: {2}")
+    @CsvSource({"0,0,true", "0,5,true", "100,1,true", "100,0,false"})
+    void anEarlierReleasesTableIsSettledByItsNextCommit(int alone, int real, boolean needsFiles) {
+        state("false");
+        Edit entries = adds("entry-", alone + real);
+        store(adds("entry-", real));
+        if (alone + real > 0) {
+            send(entries);
+        }
+        unsettle();
+        long version = node.version();
+        if (needsFiles) {
+            assertLacks("x", () -> send(Edit.add("x", SIZE)));
+        }
+
+        commit(Edit.add("next", SIZE));
+
+        assertThat(node.version()).isEqualTo(version + 1);
+        assertThat(stated()).isEqualTo(Boolean.toString(needsFiles));
+    }
+
+    @Test
+    void anEarlierReleasesTableOfEntriesAloneIsSettledBeforeItIsEmptied() {
+        state("false");
+        cluster.store.create(cluster.dataFile("stand-in"), ByteBuffer.allocate(0));
+        send(Edit.add("stand-in", SIZE));
+        unsettle();
+
+        send(Edit.remove("stand-in"));
+
+        assertThat(stated()).isEqualTo("false");
+    }
+
+    @Test
+    void aTableWithNoRoomForThePropertyStillNeedsItsFiles() {
+        append(1);
+        unsettle();
+        Map<String, String> notes = IntStream.range(0, TableProperties.MAX_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(i -> "note" + i, i -> ""));
+        node.table().alter(new TableChange(List.of(), null, notes), CommitOptions.NONE);
+
+        commit(Edit.add("next", SIZE));
+
+        assertLacks("x", () -> send(Edit.add("x", SIZE)));
     }
 
     @Test
@@ -266,19 +369,6 @@ class RequiredFilesTest {
         assertThat(looksAt("new", received)).hasSize(1);
         assertThat(looksAt("new", sequenced)).isEmpty();
         assertLacks("x", () -> receiver.send(Edit.add("x", SIZE), CommitOptions.NONE));
-    }
-
-    @Test
-    void aReceiverThatHasNotHeardOfThePropertyExemptsNoPlaceholder() {
-        node.commit(adds("real-", 1));
-        node.store.moveFarAway();
-        Cluster.Node receiver = cluster.startRemote("b");
-        receiver.version();
-        Table lagging = receiver.table();
-        state("true");
-        byte[] add = "{\"add\":{\"path\":\"x\",\"size\":1}}\n".getBytes(StandardCharsets.UTF_8);
-
-        assertLacks("x", () -> lagging.commitLines(add, add.length, CommitOptions.NONE));
     }
 
     @Test
@@ -324,13 +414,5 @@ class RequiredFilesTest {
         return List.copyOf(steps).stream()
                 .filter(step -> step.kind() != Kind.ANSWER && step.name().startsWith(start))
                 .toList();
-    }
-
-    @Test
-    @KnownBug(value = "write-across-a-replaced-folder", failsWith = "the refusal of a deleted file")
-    void theFirstFileOfAnEmptyTableIsMissedToo() {
-        assertThat(catchThrowable(() -> send(Edit.add("first", SIZE))))
-                .as("the refusal of a deleted file")
-                .isNotNull();
     }
 }

@@ -9,6 +9,7 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
+import dev.ledgerline.api.TableChange;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.TableLog;
@@ -22,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -277,11 +279,16 @@ class SlotCopiesTest {
         cluster.assertDurable();
     }
 
+    private static void requireFiles(Node node) {
+        node.table().alter(new TableChange(List.of(), null, Map.of("requireFiles", "true")), CommitOptions.NONE);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"file", "run", "copy"})
     void itStaysOutIfMoreIsLostOrDamaged(String what) {
         Node first = cluster.start("a");
         first.append(2);
+        requireFiles(first);
         objects.create(cluster.dataFile("last"), ByteBuffer.allocate(1));
         first.table().commit(first.stored(Edit.add("last", 1)), CommitOptions.NONE);
         first.store.crash();
@@ -376,10 +383,9 @@ class SlotCopiesTest {
     @Test
     void oneThatItsCommitNeededKeepsItOutOfABucketToo() {
         Node first = cluster.startRemote("a");
-        for (String path : List.of("live", "last")) {
-            objects.create(cluster.dataFile(path), ByteBuffer.allocate(100));
-            first.send(Edit.add(path, 100), CommitOptions.NONE);
-        }
+        requireFiles(first);
+        objects.create(cluster.dataFile("last"), ByteBuffer.allocate(100));
+        first.send(Edit.add("last", 100), CommitOptions.NONE);
         first.store.crash();
         loseLastSlot();
         objects.delete(List.of(cluster.dataFile("last")));

@@ -56,6 +56,8 @@ public final class TableFixture implements AutoCloseable {
     public static final TableDefinition FILES_OPTIONAL =
             DEFINITION.withProperties(Map.of(TableProperties.REQUIRE_FILES, "false"));
 
+    public static final TableDefinition FILES_REQUIRED = DEFINITION.requiringFiles(true);
+
     public static final TableDefinition KEYED = DEFINITION
             .withColumns(List.of(Field.of("shipment", DataType.Primitive.LONG)))
             .withKeyColumns(List.of("shipment"));

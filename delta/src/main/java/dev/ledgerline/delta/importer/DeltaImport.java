@@ -131,7 +131,7 @@ public final class DeltaImport {
                 return update(ledger.table(name), source, null, newest, spares);
             }
             DeltaImport first = newest.get();
-            Table created = ledger.create(name, first.definition);
+            Table created = ledger.create(name, first.definition.requiringFiles(true));
             return ImportedTable.fillOrDrop(created, source, () -> update(created, source, first, newest, spares));
         }
     }

@@ -149,7 +149,7 @@ public final class FileImport {
     }
 
     private Result create(Ledger ledger, String name, TableDefinition definition) {
-        Table table = ledger.create(name, definition);
+        Table table = ledger.create(name, definition.requiringFiles(true));
         return ImportedTable.fillOrDrop(table, root, () -> commit(table, 0, definition, List.of()));
     }
 

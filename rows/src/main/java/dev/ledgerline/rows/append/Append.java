@@ -220,7 +220,7 @@ public final class Append {
     /** Returns false if another writer created the table first. */
     private boolean create(TableDefinition definition) {
         try {
-            client.create(table.name(), definition);
+            client.create(table.name(), definition.requiringFiles(true));
             return true;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.CONFLICT && describeIfPresent() != null) {

@@ -105,9 +105,9 @@ public record CommitRequest(
         return new CommitRequest(tableId, change, options, key, write, sent, slot);
     }
 
-    /** The same without what only a sequencer can check, and without a look for its files. */
+    /** The same without what only a sequencer can check. */
     CommitRequest forRehearsal() {
-        return new CommitRequest(tableId, change, options, key, write, sent, null).withFilesSeen();
+        return new CommitRequest(tableId, change, options, key, write, sent, null);
     }
 
     public CommitRequest sentAs(Sent how) {

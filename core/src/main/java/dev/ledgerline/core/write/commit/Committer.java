@@ -81,11 +81,7 @@ public final class Committer {
             CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.write() instanceof Write.Restore restore) {
             checkpointer.relieve(0);
-            try {
-                return Pending.done(new Restore(table, gate, request, restore.version()).run());
-            } finally {
-                requiredFiles.forgetSample();
-            }
+            return Pending.done(new Restore(table, gate, requiredFiles, request, restore.version()).run());
         }
         table.sequencer().awaitRoom();
         Attempt attempt = new Attempt(request, readCheck);
@@ -272,7 +268,7 @@ public final class Committer {
         /** Begins the look, once. */
         private RequiredFiles.Look lookForFiles(TableState state) {
             if (look == null) {
-                look = requiredFiles.begin(request, state);
+                look = isRehearsal ? RequiredFiles.Look.NONE : requiredFiles.begin(request, state);
             }
             return look;
         }
@@ -384,6 +380,7 @@ public final class Committer {
             }
             Long revived = revivals.countIn(draft);
             TableChange alteration = request.write().alteration();
+            RequiredFiles.Result files = lookForFiles(draft).await();
 
             Entry commit = new Entry.Commit(
                     draft.version() + 1,
@@ -395,7 +392,7 @@ public final class Committer {
                     resolution.killedIn(draft.files()),
                     request.key(),
                     options.readVersion() != null,
-                    alteration == null ? null : Alteration.apply(alteration, draft),
+                    files.settling(alteration == null ? null : Alteration.apply(alteration, draft), draft),
                     request.write().merge(),
                     epoch == null ? null : epoch.by(options.sender().token()),
                     StockAppend.makeRoomFor(epoch, draft),
@@ -408,7 +405,7 @@ public final class Committer {
                                     revived, joined.marked(), joined.restated(), emptyFiles.countIn(draft.files())),
                     request.sent(),
                     handedIn(joined.change()),
-                    draft.hasTenure() ? lookForFiles(draft).await().found() : null);
+                    draft.hasTenure() ? files.found() : null);
             if (replacements.addsHaveChecksums()) {
                 return draft.features().announcedWithChecksums(List.of(commit));
             }

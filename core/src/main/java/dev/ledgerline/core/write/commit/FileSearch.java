@@ -10,6 +10,7 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.merge.KeyMerge;
+import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
@@ -17,10 +18,10 @@ import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,9 @@ final class FileSearch {
 
     /** Up to here, each path gets a request and a thread of its own. */
     static final int FEW_PATHS = 32;
+
+    /** About one page of a listing. */
+    static final int SMALL_ROUND_BYTES = 128 << 10;
 
     /** Up to here, a few rounds of requests cost less than listings of a folder that may be huge. */
     private static final int UNLISTED_PATHS = 256;
@@ -64,20 +68,27 @@ final class FileSearch {
     /** The path of an entry without a file, or null if each has one. Those under an imported root are passed over. */
     @Nullable
     String anyAbsent(List<MaskedRun> runs) {
-        return anyAbsent(runs, size -> true);
+        return anyAbsent(runs, MOST_BYTES_PER_ROUND);
     }
 
-    /** The same among the entries that state one of {@code sizes}. */
+    /** The same with at most so many bytes of paths in memory. */
     @Nullable
-    String anyAbsent(List<MaskedRun> runs, LongPredicate sizes) {
+    String anyAbsent(List<MaskedRun> runs, long mostRoundBytes) {
         long rows = runs.stream().mapToLong(MaskedRun::liveRows).sum();
         if (rows <= UNLISTED_PATHS) {
-            return askForEach(notInShortListing(nextPaths(new KeyMerge(runs, 0), sizes, Long.MAX_VALUE)));
+            return askForEach(notInShortListing(nextPaths(new KeyMerge(runs, 0), Long.MAX_VALUE)));
         }
+        // Thousands of requests must not take the connections of small ones.
+        return IoClass.ofBulkWork()
+                .call(() -> Optional.ofNullable(anyAbsentOfMany(runs, rows, mostRoundBytes)))
+                .orElse(null);
+    }
+
+    private @Nullable String anyAbsentOfMany(List<MaskedRun> runs, long rows, long mostRoundBytes) {
         MemoryBudget memory = storage.resources().memory();
         long readAheadBytes = PathSet.readAheadBytes(storage, runs.size());
         long roundBytes = Math.min(
-                Math.min(MOST_BYTES_PER_ROUND, memory.shareBytes(MemoryBudget.Use.COMMIT) / 8),
+                Math.min(mostRoundBytes, memory.shareBytes(MemoryBudget.Use.COMMIT) / 8),
                 rows * 4 * OVERHEAD_BYTES_PER_PATH);
         // The pages that are listed for a round take about as much as its paths.
         try (Reservation unused =
@@ -86,19 +97,19 @@ final class FileSearch {
             List<String> round;
             String absent;
             do {
-                round = nextPaths(entries, sizes, roundBytes);
+                round = nextPaths(entries, roundBytes);
                 absent = listForAll(round);
             } while (absent == null && !round.isEmpty());
             return absent;
         }
     }
 
-    private static List<String> nextPaths(KeyMerge entries, LongPredicate sizes, long mostBytes) {
+    private static List<String> nextPaths(KeyMerge entries, long mostBytes) {
         List<String> paths = new ArrayList<>();
         for (long bytes = 0; bytes < mostBytes && entries.advance(); ) {
             EntryCursor entry = entries.cursor();
             String path = entry.path();
-            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(path) && sizes.test(entry.size())) {
+            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(path)) {
                 paths.add(path);
                 bytes += entry.pathLength() + OVERHEAD_BYTES_PER_PATH;
             }

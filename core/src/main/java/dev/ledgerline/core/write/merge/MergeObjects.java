@@ -152,7 +152,12 @@ public final class MergeObjects {
             Envelope.TASK_RESULT.create(
                     storage.store(),
                     id.objectName(RESULT + task),
-                    new TaskResult(stored, handedIn.findings(), List.copyOf(indexes), handedIn.awaitsFold()));
+                    new TaskResult(
+                            stored,
+                            handedIn.findings(),
+                            List.copyOf(indexes),
+                            handedIn.awaitsFold(),
+                            handedIn.hasFiles()));
             Envelope.WITNESS.create(storage.store(), id.objectName(RECEIPT + task), "");
         } catch (LedgerlineException e) {
             throw new LedgerlineException(

@@ -344,7 +344,8 @@ public final class MergeTracker {
                 CommitOptions options = stated.withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
                         .withAuthor(request.author())
-                        .withMergeKey(request.mergeKey());
+                        .withMergeKey(request.mergeKey())
+                        .withSender(stated.sender().havingSeenFiles(whole.hasFiles()));
                 CommitRequest commit = CommitRequest.ofMerge(state.id(), whole.change(), options, merge.id());
                 return withReadCheck(state, check -> committer
                         .commit(commit, check, whole.findings())

@@ -25,6 +25,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import dev.ledgerline.core.write.commit.Handles;
+import dev.ledgerline.core.write.commit.RequiredFiles;
 import dev.ledgerline.core.write.commit.WriteOutcome;
 import java.util.List;
 import java.util.Objects;
@@ -66,11 +67,17 @@ public final class Results {
                     FoundRows.NONE,
                     findRemoves(storage, result.removes(), storedRuns().toList()));
             return new TaskResult(
-                    result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of(), false);
+                    result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of(), false, false);
         } catch (LedgerlineException e) {
             LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
             return TaskResult.of(result);
         }
+    }
+
+    /** The same result, saying whether its files are there. A commit that lacks one is refused, and not its result. */
+    public TaskResult lookForFiles(TaskResult result) {
+        return result.havingFiles(
+                RequiredFiles.mayBeRequiredIn(table.head().peek()) && new RequiredFiles(table).hasAll(result.change()));
     }
 
     /**
@@ -111,18 +118,17 @@ public final class Results {
                     folded,
                     removes,
                     Stream.concat(claims.stream(), removals.stream()).toList(),
-                    read.indexes());
+                    read);
         } catch (CorruptException damage) {
             if (removals.isEmpty() && folded.equals(read.change())) {
                 throw damage;
             }
             // Damaged removal records and folds stop no commit. Any other damage shows again.
-            return lookUp(read.change(), removes, claims, read.indexes());
+            return lookUp(read.change(), removes, claims, read);
         }
     }
 
-    private TaskResult lookUp(
-            Change change, FoundRows removes, List<RunRef> records, List<ResultIndexes.Stored> indexes) {
+    private TaskResult lookUp(Change change, FoundRows removes, List<RunRef> records, TaskResult read) {
         try (Loan rows = storage.resources().cache().newLoan()) {
             rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
             Resolution all = new Resolution(storage, change);
@@ -144,7 +150,11 @@ public final class Results {
             List<RunRef> runs =
                     Stream.concat(files.refs().stream(), records.stream()).toList();
             return new TaskResult(
-                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)), indexes, false);
+                    change,
+                    Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)),
+                    read.indexes(),
+                    false,
+                    read.hasFiles());
         }
     }
 
@@ -199,7 +209,9 @@ public final class Results {
                 Change.concat(all.stream().map(TaskResult::change).toList()),
                 null,
                 all.stream().flatMap(result -> result.indexes().stream()).toList(),
-                false);
+                false,
+                all.stream()
+                        .allMatch(result -> result.hasFiles() || result.change().addCount() == 0));
     }
 
     private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {

@@ -15,28 +15,34 @@ import org.jspecify.annotations.Nullable;
  * @param findings for one task, they cover only its removes
  * @param indexes of those of its adds whose receivers have stored them
  * @param awaitsFold whether its receiver left it unindexed, since a {@link Fold} is to land in its place
+ * @param hasFiles whether the file of every add was found when it was handed in
  */
 public record TaskResult(
         @Tag("c") Change change,
         @Tag("f") @Nullable Findings findings,
         @Tag("x") List<ResultIndexes.Stored> indexes,
-        @Tag("w") boolean awaitsFold) {
+        @Tag("w") boolean awaitsFold,
+        @Tag("s") boolean hasFiles) {
 
     public TaskResult {
         indexes = Objects.requireNonNullElse(indexes, List.of()); // Release 0.4.0 names none.
     }
 
     public static TaskResult of(Change change) {
-        return new TaskResult(change, null, List.of(), false);
+        return new TaskResult(change, null, List.of(), false, false);
     }
 
     /** The same without its findings, which take memory, and perhaps with other runs. */
     public TaskResult reducedTo(Change runs) {
-        return new TaskResult(runs, null, indexes, awaitsFold);
+        return new TaskResult(runs, null, indexes, awaitsFold, hasFiles);
     }
 
     public TaskResult leftToFold() {
-        return new TaskResult(change, findings, indexes, true);
+        return new TaskResult(change, findings, indexes, true, hasFiles);
+    }
+
+    public TaskResult havingFiles(boolean wereFound) {
+        return new TaskResult(change, findings, indexes, awaitsFold, wereFound);
     }
 
     public Optional<ResultIndexes.Stored> indexesOf(RunRef run) {

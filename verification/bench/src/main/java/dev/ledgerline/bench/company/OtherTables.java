@@ -28,10 +28,11 @@ public record OtherTables(int count, int busy, int idle, int overdue) {
     static final String FIRST_FILE = "first-0";
 
     private static final TableDefinition DEFINITION = TableDefinition.of(
-            IntStream.range(0, 10)
-                    .mapToObj(i -> Field.of("c" + i, DataType.Primitive.LONG))
-                    .toList(),
-            List.of());
+                    IntStream.range(0, 10)
+                            .mapToObj(i -> Field.of("c" + i, DataType.Primitive.LONG))
+                            .toList(),
+                    List.of())
+            .requiringFiles(false);
     private static final int OVERDUE_COMMITS = 8;
     private static final int WRITERS = 16;
 
