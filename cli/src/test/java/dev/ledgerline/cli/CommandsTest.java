@@ -204,7 +204,8 @@ class CommandsTest {
         product.output("alter", other, "--add-column", "note string");
 
         assertThat(product.output("describe", other, "--json"))
-                .contains("\"properties\":{\"isolation\":\"serializable\",\"owner\":\"a=b\"}");
+                .contains(
+                        "\"properties\":{\"isolation\":\"serializable\",\"owner\":\"a=b\",\"requireFiles\":\"false\"}");
         assertThat(product.output("describe", other, "--version", "0")).contains("owner=a=b", "tier=gold");
         assertThat(product.run("alter", other, "--property", "isolation=serialisable")
                         .status())
@@ -225,7 +226,7 @@ class CommandsTest {
                     .isEqualTo(2);
         }
         assertThat(product.output("describe", other, "--json"))
-                .contains("\"properties\":{\"isolation\":\"serializable\"}");
+                .contains("\"properties\":{\"isolation\":\"serializable\",\"requireFiles\":\"false\"}");
         product.output("drop", other);
     }
 
