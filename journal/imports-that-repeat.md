@@ -17,7 +17,7 @@ Only a hard link still has its original's path, and is made only where that is f
 | Lock the table for one import | A killed import's lock must expire, and a paused one then writes anyway |
 | Know an Iceberg file by its sequence number | Format 1 has none, an entry has no place for it, and it misses a file that was replaced behind Iceberg's back |
 
-Delta's import keeps its spares under their paths. Its protocol forbids using a data file's name again, and its log names a removed file by the path alone.
+Delta's import keeps its spares under their paths, which [leaves a gap](bugs/delta-reuses-a-path.md).
 
 ## A later import is a first one, with a shortcut
 

@@ -77,6 +77,7 @@ A folder's writers may use a name again, as `part-0.parquet`, so each file is [c
 | A column of a refused type, or in two letter cases, or in types of which neither widens to the other | Skip those files, and `append` them afterwards, which converts their values |
 | A partition value that is empty or not UTF-8; a file whose column contradicts its folder; files in other partition folders than the rest | The same |
 | The partition value `NULL`, unless the file stores that column | `--null` says what stands for null |
+| What looks like an escape in a folder of fastparquet, which escapes nothing | Write the file again with PyArrow |
 | A named pandas index that is only a range in the footer | Write the file again with `reset_index()` |
 | Any part of the folder of a Delta, Iceberg, Hudi, Paimon, DuckLake or Ledgerline table, or of a Spark stream, where not all files are live | Import it as what it is, or copy its rows with Spark |
 | Databricks' commit markers | `VACUUM` the folder there, and skip them |

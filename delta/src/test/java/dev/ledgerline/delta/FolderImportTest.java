@@ -1,5 +1,6 @@
 package dev.ledgerline.delta;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -236,6 +237,19 @@ class FolderImportTest {
         overwriteFirstFile();
 
         assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
+    }
+
+    @Test
+    void aPercentSignInFastparquetsFolderIsNotTakenForAnEscape() throws IOException {
+        write("_a", "SELECT 1 AS id");
+        byte[] file = new String(bytesIn("_a").array(), ISO_8859_1)
+                .replace("parquet-mr version", "fastparquet-python")
+                .getBytes(ISO_8859_1);
+        Files.write(Files.createDirectory(lake.resolve("p=5% b")).resolve("part.0.parquet"), file);
+        Files.write(Files.createDirectory(lake.resolve("p=a%20b")).resolve("part.0.parquet"), file);
+
+        assertRefused(lake, "p=a%20b/part.0.parquet lies in a folder whose value for 'p' is spelled with escapes");
+        assertThat(workspace.importFrom(source(lake, "p=a*/*")).liveFiles()).isOne();
     }
 
     @Test

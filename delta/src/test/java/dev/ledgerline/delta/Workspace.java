@@ -140,9 +140,13 @@ final class Workspace implements AutoCloseable {
     }
 
     Path export(At at, Path target) {
-        notices = DeltaExport.run(store, TABLE, at, Stores.open(target.toString()), test.resources(), count -> {})
-                .notices();
+        export(at, Stores.open(target.toString()));
         return target;
+    }
+
+    void export(At at, Store target) {
+        notices = DeltaExport.run(store, TABLE, at, target, test.resources(), count -> {})
+                .notices();
     }
 
     /** Those of the last export. */

@@ -153,6 +153,10 @@ final class FooterParser {
                 schema, origin, doubtsNulls, Meaning.notedIn(metadata), unknownAnnotations, obstacle, unstoredIndex);
     }
 
+    String createdBy() {
+        return createdBy;
+    }
+
     /** Some writers state another total. */
     long rowsInGroups() {
         return rowsInGroups;

@@ -54,6 +54,14 @@ public record ColumnHistory(
         lateIds = List.copyOf(lateIds);
     }
 
+    ColumnHistory widening(List<Integer> ids) {
+        List<Integer> all = Stream.concat(widenedIds.stream(), ids.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        return new ColumnHistory(revision, cameWithMapping, droppedKeys, dropped, formerNames, all, lateIds);
+    }
+
     public List<Dropped> droppedFrom(int parentId) {
         return dropped.stream().filter(field -> field.parentId == parentId).toList();
     }

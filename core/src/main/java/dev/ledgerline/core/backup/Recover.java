@@ -271,7 +271,7 @@ public final class Recover {
                 image.tableId(),
                 image.version(),
                 image.timeMillis(),
-                image.definition().withRoot(null),
+                image.definition().withoutRoot(),
                 image.epochs(),
                 new Snapshot(runs),
                 keys,

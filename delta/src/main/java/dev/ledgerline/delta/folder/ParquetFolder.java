@@ -122,6 +122,14 @@ public final class ParquetFolder implements FileSource {
         if (column == null && nullText == null && HiveFolders.mayMeanNull(value)) {
             throw LedgerlineException.badRequest("%s lies in a folder for '%s' in which %s Nothing was imported."
                     .formatted(locationOf(path), name, HiveFolders.doubtAbout(value)));
+        } else if (column == null
+                && value != null
+                && !footer.escapesFolderNames()
+                && !path.contains("=" + value + "/")) {
+            throw LedgerlineException.badRequest(
+                    ("%s lies in a folder whose value for '%s' is spelled with escapes, which"
+                                    + " its writer does not use. Nothing was imported. Write that file again with PyArrow.")
+                            .formatted(locationOf(path), name));
         } else if (column != null
                 && !storedValues.holdsOnly(value, Field.of(column.name(), column.type()), schema, footer, path)) {
             throw LedgerlineException.badRequest(

@@ -97,6 +97,12 @@ public record SourceFiles(FileSource source) {
                 + source.title() + " listed it. Nothing was imported. If it changed meanwhile, run the import again.");
     }
 
+    LedgerlineException listedTwice(String file) {
+        return LedgerlineException.badRequest(
+                "The %s lists %s twice. Nothing was imported. Rewrite that file there first."
+                        .formatted(source.title(), file));
+    }
+
     String locationOf(File file) {
         return source.root().location() + "/" + file.path();
     }

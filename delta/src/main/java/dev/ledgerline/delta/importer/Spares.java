@@ -124,24 +124,29 @@ final class Spares implements AutoCloseable {
         hasPassedOver = false;
     }
 
-    /** For a file that Delta's log adds. It replaces the spare of an earlier file of that path. */
-    void keep(String path) {
+    /**
+     * For a file that Delta's log adds. It replaces the spare of an earlier file of that path.
+     *
+     * @return whether the spare is to be a copy
+     */
+    boolean keep(String path) {
         if (!Names.isValid(path)) {
-            return;
-        }
-        if (links != null && links.link(path)) {
+            return false;
+        } else if (links != null && links.link(path)) {
             hasKeptAny = true;
-        } else {
-            keepUnlinked(path);
+            return false;
         }
+        return keepUnlinked(path);
     }
 
-    private void keepUnlinked(String path) {
-        if (!hadSpares && originals.of(path) == FolderLook.Presence.ABSENT) {
+    private boolean keepUnlinked(String path) {
+        boolean isAbsent = originals.of(path) == FolderLook.Presence.ABSENT;
+        if (!hadSpares && isAbsent) {
             noteAbsent(path);
         } else {
             copyLater(path);
         }
+        return mayCopy && !isAbsent;
     }
 
     /** False if the file cannot be linked, or if the path has the spare of another. */
