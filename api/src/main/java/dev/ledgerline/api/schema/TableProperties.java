@@ -102,7 +102,7 @@ public final class TableProperties {
     /** Null if they do not say. */
     public static @Nullable Boolean requiresFiles(Map<String, String> properties) {
         String stated = properties.get(REQUIRE_FILES);
-        return "true".equals(stated) || "false".equals(stated) ? Boolean.valueOf(stated) : null;
+        return ("true".equals(stated) || "false".equals(stated)) ? Boolean.valueOf(stated) : null;
     }
 
     /** Whether they do not say whether files are required, and have the room to. */

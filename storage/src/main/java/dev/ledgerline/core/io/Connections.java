@@ -4,6 +4,7 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class Connections {
         int calls;
         int held;
         int heldByLog;
-        final int[] heldByClass = new int[IoClass.values().length];
+        final Map<IoClass, Integer> heldByClass = new EnumMap<>(IoClass.class);
 
         @Nullable
         Long unansweredSinceNanos;
@@ -126,7 +127,7 @@ final class Connections {
             isHeld = false;
             inFlight--;
             share.held--;
-            share.heldByClass[ioClass.ordinal()]--;
+            share.heldByClass.merge(ioClass, -1, Integer::sum);
             heldByForeground -= ioClass == IoClass.FOREGROUND ? 1 : 0;
             share.heldByLog -= ioClass == IoClass.LOG ? 1 : 0;
         }
@@ -284,7 +285,7 @@ final class Connections {
         place.isHeld = true;
         inFlight++;
         share.held++;
-        share.heldByClass[place.ioClass.ordinal()]++;
+        share.heldByClass.merge(place.ioClass, 1, Integer::sum);
         heldByForeground += place.ioClass == IoClass.FOREGROUND ? 1 : 0;
         if (place.ioClass == IoClass.LOG) {
             share.heldByLog++;
@@ -300,7 +301,7 @@ final class Connections {
 
     /** Room above the limit for the first few calls of a table's class, which a flood of another's would keep waiting. */
     private static int leastShareOf(Place place, int left) {
-        return place.share.heldByClass[place.ioClass.ordinal()] < left / 24 ? left / 8 : 0;
+        return place.share.heldByClass.getOrDefault(place.ioClass, 0) < left / 24 ? left / 8 : 0;
     }
 
     private int limitOf(Place place, int heldBySilent) {
