@@ -272,8 +272,12 @@ public final class Exchange implements Caller {
         try {
             trace.work(step);
         } catch (Throwable failure) {
-            fail(Problem.of(failure), failure);
+            fail(steps.problemOf(failure), failure);
         }
+    }
+
+    boolean hasBegunReply() {
+        return response.isCommitted();
     }
 
     public void setHeader(String name, Object value) {
