@@ -104,14 +104,14 @@ public final class Liveness {
     public boolean isUnended(Term term) {
         return term.tenure() == null
                 ? log.watch(() -> log.markers().isUnended(term.id(), tenures.platform()))
-                : looked(term).holds(term.id());
+                : holdsAfterLook(term);
     }
 
     /** Whether durable records end it, and no witness proves it. A term whose marker is absent, or whose record is damaged, has neither this nor {@link #isUnended}. */
     public boolean hasEnded(Term term) {
         return term.tenure() == null
                 ? log.markers().hasEnded(term.id())
-                : looked(term).hasEnded(term.id());
+                : log.watch(() -> tenureOf(term).hasEnded(term.id()));
     }
 
     /** For how long this process has known that the term's whole tenure has ended. Reads nothing. */
@@ -217,13 +217,6 @@ public final class Liveness {
         }
     }
 
-    /** For the sequencer's audits. */
-    void audit(Term term) {
-        if (term.tenure() != null) {
-            tenures.mend(term.tenure());
-        }
-    }
-
     /** For a damaged log: ends the last terms that this process, the log's fences and its copies tell of. */
     public void endAll() {
         TableState known = served.get();
@@ -250,14 +243,12 @@ public final class Liveness {
         }
     }
 
-    private Tenure looked(Term term) {
+    private boolean holdsAfterLook(Term term) {
         Tenure tenure = tenureOf(term);
-        return tenure.hasEnded(term.id())
-                ? tenure
-                : log.watch(() -> {
-                    tenure.look();
-                    return tenure;
-                });
+        return log.watch(() -> {
+            tenure.look();
+            return tenure.holds(term.id());
+        });
     }
 
     private Tenure tenureOf(Term term) {

@@ -225,6 +225,16 @@ public final class LogCheck {
         together(this::heedLosses, () -> heed(log.milestones().reach()));
     }
 
+    /** The same for a caller that lists the slots which have led to {@code known} itself. */
+    void heedNoticesBeyond(TableState known) {
+        together(this::heedLosses, () -> {
+            Reach reach = log.milestones().reach();
+            if (!reach.confirmed().map(Milestones.Milestone::slotId).map(known::hasPassed).orElse(true)) {
+                heed(reach);
+            }
+        });
+    }
+
     private void heed(Reach reach) {
         reach.confirmed().filter(this::lacks).ifPresent(reached -> require(reached.slotId()));
     }
@@ -243,7 +253,7 @@ public final class LogCheck {
 
     /** Whether the same history has got further. A slot that a root has passed may be damaged without stopping the table. */
     private boolean goesOnFrom(Milestones.Milestone reached) {
-        if (!history.hasRootAfter(reached.slot() - 1)) {
+        if (log.terms().isOfAnother(reached.slotId()) || !history.hasRootAfter(reached.slot() - 1)) {
             return false;
         }
         TableState end = history.newest(List.of(), Set.of());
@@ -300,6 +310,10 @@ public final class LogCheck {
             }
             if (reach.coveredUpTo(milestoneOf(served)).filter(isEnough).isEmpty()) {
                 requireMilestone(served.slot(), milestoneOf(served));
+                // It may be the first to state a fence, and a rival in the place of a lost one has looked for it too soon.
+                if (served.endsWithFence()) {
+                    require(lastOf(served));
+                }
             } else {
                 log.milestones().makeDurable(reach);
             }
@@ -312,11 +326,6 @@ public final class LogCheck {
     public static Milestones.Milestone milestoneOf(TableState state) {
         return new Milestones.Milestone(
                 state.slot(), Objects.requireNonNull(state.stamp()), state.version(), state.digest());
-    }
-
-    /** Stops the table for what other processes have missed. If the store fails, that is left to the next audit. */
-    public void tryToHeedLosses() {
-        tryTo("look for notices", this::heedLosses);
     }
 
     private void heedLosses() {

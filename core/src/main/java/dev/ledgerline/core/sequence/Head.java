@@ -99,7 +99,7 @@ public final class Head {
         this.leadership = leadership;
         this.liveness = new Liveness(log, tenures, this::peek);
         this.check = new LogCheck(storage, log, history, liveness);
-        this.audit = new Audit(log, history, check, liveness);
+        this.audit = new Audit(log, history, check);
         this.proofs = new TermProof(storage, log, liveness, check);
         this.fences = new Fences(log, platform, check, liveness, this::lookNow);
         this.reader = new TailReader(storage, log, history, leadership, check, liveness, setBack);
@@ -513,14 +513,21 @@ public final class Head {
         return liveness;
     }
 
-    /** Takes the fence that this process has just written behind {@code end}. */
-    TableState passFence(TableState end) {
-        TableState fenced = Transitions.trusting(storage).apply(end, log.require(end.slot() + 1), Long.MAX_VALUE);
+    /** The state after the fence that this process has just written behind {@code end}. */
+    TableState behindFence(TableState end) {
+        return Transitions.trusting(storage).apply(end, log.require(end.slot() + 1), Long.MAX_VALUE);
+    }
+
+    /** See {@link Audit#admit}. */
+    void admit(TableState fenced) {
+        audit.admit(fenced);
+    }
+
+    void passFence(TableState fenced) {
         TableState known;
         do {
             known = peek();
         } while (known.slot() < fenced.slot() && !offer(known, fenced));
-        return fenced;
     }
 
     Fences fences() {

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
@@ -82,12 +81,12 @@ public final class Takeover {
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void attempt(TableState seen, String address) {
-        unlessSettled(seen, () -> succeed(seen.sequencer(), address, head.look(), Runnable::run));
+        unlessSettled(seen, () -> succeed(seen.sequencer(), address, head.look()));
     }
 
     /** The same for a term's one chosen heir, who expects no rival, and so reads the log only once. */
     public void inherit(TableState seen, String address) {
-        asHeir(seen, () -> succeed(seen.sequencer(), address, seen, platform::start));
+        asHeir(seen, () -> succeed(seen.sequencer(), address, seen));
     }
 
     /**
@@ -104,9 +103,9 @@ public final class Takeover {
             head.passEndOf(Objects.requireNonNull(seen.sequencer()));
             TableState known = log.terms().newest() > head.peek().termOrdinal() ? head.probe() : head.peek();
             if (fence.equals(known.sequencer())) {
-                lead(new Sequencer(storage, log, head, leadership, fence, known), known, platform::start);
+                lead(fence, known);
             } else {
-                succeed(seen.sequencer(), address, known, platform::start);
+                succeed(seen.sequencer(), address, known);
             }
         });
     }
@@ -126,7 +125,7 @@ public final class Takeover {
         if (next.ordinal() == own.ordinal() + 1 && head.check().requireBase(LogCheck.lastOf(head.peek()))) {
             own.finishWith(end -> IoClass.LOG.run(() -> {
                 if (head.fences().write(end, next)) {
-                    head.passFence(end);
+                    head.passFence(head.behindFence(end));
                 }
             }));
         }
@@ -192,7 +191,7 @@ public final class Takeover {
     }
 
     private void renew(Entry.Fence own) {
-        inTurn(() -> succeed(own, own.address(), head.look(), Runnable::run));
+        inTurn(() -> succeed(own, own.address(), head.look()));
     }
 
     /** Records how far the log has reached, if this process leads and the log has moved. The first copy of a term states its fence. */
@@ -293,7 +292,7 @@ public final class Takeover {
         log.binding().yieldTo(newest.successor());
     }
 
-    private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen, Executor lastStep) {
+    private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen) {
         head.check().requireRunning();
         yieldToSealIn(seen);
         seen.features().requireWritable();
@@ -320,8 +319,7 @@ public final class Takeover {
             yieldToSeal();
             return;
         }
-        TableState fenced = head.passFence(end);
-        lead(new Sequencer(storage, log, head, leadership, fence, fenced), fenced, lastStep);
+        lead(fence, head.behindFence(end));
     }
 
     /** Ends the last term. In format 4 it returns the new one, whose marker comes first: a store that takes no write then costs the old term nothing. */
@@ -345,31 +343,18 @@ public final class Takeover {
         }
     }
 
-    /**
-     * Only writes must wait for the last step. Whoever found a loss before the fence could not end this term, and has only left a
-     * notice. In format 4 it has ended the marker, but there the fence needs a milestone.
-     */
-    private void lead(Sequencer sequencer, TableState fenced, Executor lastStep) {
-        leadership.begin(sequencer);
-        announce();
-        try {
-            lastStep.execute(() -> {
-                try {
-                    IoClass.LOG.run(() -> {
-                        if (fenced.hasTenure()) {
-                            head.check().tryToHeedLosses();
-                        } else {
-                            head.check().addMilestone(fenced);
-                        }
-                    });
-                } finally {
-                    sequencer.open();
-                }
-            });
-        } catch (RuntimeException | Error e) {
-            leadership.end(sequencer.term());
-            throw e;
+    /** If the store fails here, the term is never led, and the next takeover follows it. */
+    private void lead(Entry.Fence fence, TableState fenced) {
+        head.admit(fenced);
+        if (log.terms().newest() > fence.ordinal()) {
+            liveness.noteGone(fence);
         }
+        if (!fenced.hasTenure()) {
+            head.check().addMilestone(fenced);
+        }
+        head.passFence(fenced);
+        leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced));
+        announce();
     }
 
     /** Ends the term of {@code seen}. One of a tenure that has resigned writes no more, and needs no record. */

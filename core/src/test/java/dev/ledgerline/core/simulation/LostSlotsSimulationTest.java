@@ -29,8 +29,6 @@ import org.junit.jupiter.api.Test;
  * All reach each other, so no answer may disagree with another. {@code -Dseeds=1-10000} runs other seeds.
  */
 class LostSlotsSimulationTest {
-    private static final String SEEDS = System.getProperty("seeds", "1-60");
-
     private enum Loss {
         /** All that is newer than some earlier moment. */
         RESTORE,
@@ -41,18 +39,8 @@ class LostSlotsSimulationTest {
 
     @Test
     void noAnswerSplicesTwoHistoriesOrGoesBackAndTheTableStops() {
-        String[] bounds = SEEDS.split("-", -1);
-        Map<String, Long> counts = new TreeMap<>();
-        LongStream.rangeClosed(Long.parseLong(bounds[0]), Long.parseLong(bounds[bounds.length - 1]))
-                .forEach(seed -> {
-                    try {
-                        counts.merge(new Story(seed).play(), 1L, Long::sum);
-                    } catch (AssertionError e) {
-                        throw new AssertionError("Seed " + seed + " failed: " + e.getMessage(), e);
-                    }
-                });
-        System.out.println("Seeds " + SEEDS + ": " + counts);
-        if (System.getProperty("seeds") == null) {
+        Map<String, Long> counts = Seeds.play("1-60", seed -> new Story(seed).play());
+        if (Seeds.areUsual()) {
             assertThat(counts).containsKeys("RESTORE stopped", "SLOTS stopped", "FOLDER stopped");
         }
     }
@@ -61,19 +49,11 @@ class LostSlotsSimulationTest {
         private final Bench bench;
         private final List<Bench.Node> nodes = new ArrayList<>();
 
-        /** The version that each path was acknowledged in. */
-        private final Map<String, Long> acknowledged = new HashMap<>();
-
-        private final Map<Bench.Node, Plan> lastServed = new HashMap<>();
-
-        private long newestAnswered;
+        private final CheckedTable table = new CheckedTable(TableFixture.NAME);
 
         private boolean isLoaded = true;
         private boolean isDamaged;
-        private int files;
         private String ending = "";
-
-        private record Plan(long version, Set<String> paths) {}
 
         Story(long seed) {
             this.bench = new Bench(seed, seed % 2 == 0, this::latency);
@@ -95,8 +75,8 @@ class LostSlotsSimulationTest {
             List.of("a", "b", "c").forEach(address -> nodes.add(bench.start(address)));
             nodes.get(0).ledger.create(TableFixture.NAME, TableFixture.DEFINITION.withCheckpointInterval(10));
             for (Bench.Node node : nodes) {
-                repeat(node, 60, () -> commit(node));
-                repeat(node, 100, () -> read(node));
+                repeat(node, 60, () -> table.commit(node));
+                repeat(node, 100, () -> table.read(node));
                 repeat(node, 3000, () -> TableFixture.takeOver(node.ledger.table(TableFixture.NAME)));
                 repeat(node, 200, node.ledger::checkpointDue);
                 repeat(node, 300, node.ledger::tidy);
@@ -137,8 +117,8 @@ class LostSlotsSimulationTest {
             int stopped = 0;
             for (Bench.Node node : nodes) {
                 try {
-                    commit(node);
-                    assertThat(read(node).paths()).containsAll(acknowledged.keySet());
+                    table.commit(node);
+                    table.read(node);
                 } catch (LedgerlineException e) {
                     assertThat(e.detail()).contains("recover");
                     stopped++;
@@ -147,60 +127,6 @@ class LostSlotsSimulationTest {
             assertThat(stopped).as("coordinators that refuse the table").isIn(0, nodes.size());
 
             return stopped > 0;
-        }
-
-        private void commit(Bench.Node node) {
-            String path = "file-" + files++;
-            long before = seenBy(node);
-            long due = newestAnswered;
-            byte[] add =
-                    "{\"add\":{\"path\":\"%s\",\"size\":1}}\n".formatted(path).getBytes(UTF_8);
-            long version = node.ledger
-                    .table(TableFixture.NAME)
-                    .commitLines(add, add.length, CommitOptions.NONE)
-                    .version();
-            assertThat(version).as("the version of %s", path).isGreaterThan(before);
-            assertThat(acknowledged.values())
-                    .as("the versions acknowledged before")
-                    .doesNotContain(version);
-            assertThat(version).as("a version that is acknowledged").isGreaterThan(due);
-            acknowledged.put(path, version);
-            newestAnswered = Math.max(newestAnswered, version);
-        }
-
-        private Plan read(Bench.Node node) {
-            long before = seenBy(node);
-            long due = newestAnswered;
-            Plan plan = node.ledger
-                    .table(TableFixture.NAME)
-                    .readingAhead(
-                            At.newest(),
-                            view -> new Plan(
-                                    view.version(),
-                                    TableFixture.plan(node.ledger, view, Condition.ALL, KeyRange.ALL)
-                                            .keySet()));
-            assertThat(plan.version()).as("a version that is served").isGreaterThanOrEqualTo(before);
-            assertThat(plan.paths()).hasSize((int) plan.version());
-            assertThat(plan.paths())
-                    .containsAll(
-                            lastServed.getOrDefault(node, new Plan(0, Set.of())).paths());
-            assertThat(plan.paths().stream().map(acknowledged::get).filter(Objects::nonNull))
-                    .as("the versions of the files of one plan")
-                    .doesNotHaveDuplicates();
-            acknowledged.forEach((path, version) -> assertThat(plan.paths().contains(path))
-                    .as("whether version %d has %s of version %d", plan.version(), path, version)
-                    .isEqualTo(version <= plan.version()));
-            assertThat(plan.version()).as("a version that is served").isGreaterThanOrEqualTo(due);
-            lastServed.put(node, plan);
-            newestAnswered = Math.max(newestAnswered, plan.version());
-            return plan;
-        }
-
-        private static long seenBy(Bench.Node node) {
-            return node.ledger.status().stream()
-                    .mapToLong(TableStatus::version)
-                    .max()
-                    .orElse(0);
         }
 
         private void repeat(Bench.Node node, int meanPauseMillis, Runnable action) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.log.SlotName;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -159,7 +160,6 @@ class TakeoverRacesTest {
     }
 
     @Test
-    @KnownBug(value = "doubled-slot-hides-a-removed-folder", failsWith = "the commit into a removed folder")
     void aLastSlotThatLandsAgainDoesNotHideThatItsFolderWasRemoved() {
         try (Cluster own = new Cluster(Cluster.DEFINITION.withCheckpointInterval(100), isOldStore)) {
             Cluster.Node next = own.startRemote("next");
@@ -180,6 +180,49 @@ class TakeoverRacesTest {
 
             assertThat(refusal).as("the commit into a removed folder").isInstanceOf(LedgerlineException.class);
         }
+    }
+
+    @Test
+    void norDoesAFenceThatLandsAfterTheRemoval() {
+        successor.pauseAt(Kind.CREATE.of("/fence"), () -> cluster.store.objects().delete(cluster.objects("")));
+
+        var unused = catchThrowable(() -> TableFixture.takeOver(successor.table()));
+
+        assertRefused(ErrorCode.CORRUPT, () -> sendUnread(successor, Edit.add("late", 1), CommitOptions.NONE));
+    }
+
+    @ParameterizedTest(name = "after {0} commits")
+    @ValueSource(ints = {1, 2, 3, 4, 7})
+    void aFenceInThePlaceOfALostOneGivesNoAnswer(int commits) {
+        successor.pauseAt(Kind.CREATE.of("/fence"), () -> {
+            TableFixture.takeOver(follower.table());
+            follower.append(commits);
+            follower.store.crash();
+            loseLastFence();
+        });
+
+        var unused = catchThrowable(() -> TableFixture.takeOver(successor.table()));
+
+        assertRefused(ErrorCode.CORRUPT, successor::version);
+        assertRefused(ErrorCode.CORRUPT, () -> sendUnread(successor, Edit.add("twice", 1), CommitOptions.NONE));
+    }
+
+    @Test
+    void norIfTheLostOneHasOnlyKeptASlotThatItsSequencerThenAcknowledged() {
+        Sequencer term = sequencer.table().log().leadership().sequencer();
+        successor.pauseAt(Kind.CREATE.of("/fence"), () -> {
+            sequencer.pauseAt(Kind.CREATED.of("log/"), () -> TableFixture.takeOver(follower.table()));
+            submitUpkeep(term);
+            loseLastFence();
+        });
+
+        var unused = catchThrowable(() -> TableFixture.takeOver(successor.table()));
+
+        assertRefused(ErrorCode.CORRUPT, () -> sendUnread(successor, Edit.add("twice", 1), CommitOptions.NONE));
+    }
+
+    private void loseLastFence() {
+        cluster.store.objects().delete(List.of(cluster.logFolder() + SlotName.ofFence(start.termOrdinal() + 1).objectName()));
     }
 
     @Test

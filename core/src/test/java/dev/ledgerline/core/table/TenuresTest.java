@@ -1,5 +1,7 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.catalog.Catalog;
+import dev.ledgerline.core.sequence.TableLog;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -194,14 +196,26 @@ class TenuresTest {
         String folder = cluster.logFolder();
         Table table = heir.table();
         table.describe(At.newest());
+        TableLog log = table.log();
         heir.pauseAt(FENCE, () -> {
             cluster.start().table().drop(null);
             objects.delete(objects.list(folder, "", 1000));
         });
         var unused = catchThrowable(() -> TableFixture.takeOver(table));
-        Sequencer term = table.log().leadership().sequencer();
 
         assertThat(objects.list(folder, "", 1000)).as("its fence").isNotEmpty();
+        assertThat(log.leadership().sequencer()).isNull();
+    }
+
+    /** Its folder stays, so only the look for a later record beside the write tells. */
+    @Test
+    void norOneThatWakesAfterItsLogWasReplacedWithoutASeal() {
+        TableLog log = heir.table().log();
+        heir.assertCurrent();
+        TableFixture.takeOver(heir.table());
+        Sequencer term = log.leadership().sequencer();
+        objects.create(Catalog.nameOf(TableFixture.NAME, log.binding().record().number() + 1), ByteBuffer.allocate(7));
+
         assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(LedgerlineException.class);
     }
 
@@ -217,16 +231,16 @@ class TenuresTest {
     }
 
     @Test
-    void aLostRecordIsPutBackByItsProcess() {
+    void aProcessThatMissesARecordGoesOnInAnotherTenure() {
         commit(cluster.start().ledger.table("u"));
         sequencer.append(1);
-        List<String> lost = records();
-        objects.delete(lost);
+        Long tenure = fenceOf(sequencer).tenure();
+        objects.delete(records());
 
-        cluster.clock.advance(Duration.ofSeconds(2));
-        sequencer.table().log().head().audit();
+        sequencer.append(1);
 
-        assertThat(records()).isEqualTo(lost).hasSize(1);
+        assertThat(fenceOf(sequencer).tenure()).isNotEqualTo(tenure);
+        heir.assertCurrent();
     }
 
     @Test
@@ -234,13 +248,11 @@ class TenuresTest {
         commit(cluster.start().ledger.table("u"));
         sequencer.append(1);
         objects.delete(records());
+        objects.delete(objects.list(Tenures.MIRRORS, "", 100));
+
         cluster.endLastTerm();
 
-        cluster.clock.advance(Duration.ofSeconds(2));
-        sequencer.table().log().head().audit();
-
-        assertThat(sequencer.table().log().head().liveness().isGone(fenceOf(sequencer)))
-                .isTrue();
+        assertThat(sequencer.table().log().head().liveness().lasts(fenceOf(sequencer))).isFalse();
     }
 
     @Test

@@ -63,14 +63,14 @@ class WitnessesTest {
 
     @Test
     void aCoordinatorWithoutTheSwitchGetsTheStoresProof() {
-        assertThat(requestsOfARead(plain)).hasSize(5);
+        assertThat(requestsOfARead(plain)).hasSize(7);
     }
 
     @Test
     void soDoesAReadForWhichAWitnessIsSilent() {
         sequencer.reachesWitness = "b"::equals;
 
-        assertThat(requestsOfARead(follower)).hasSize(5);
+        assertThat(requestsOfARead(follower)).hasSize(7);
     }
 
     @Test
@@ -118,7 +118,7 @@ class WitnessesTest {
         Node restarted = cluster.startRemote("c");
         Node newcomer = cluster.startRemote("d");
         newcomer.reachesWitness = "c"::equals;
-        assertThat(requestsOfARead(follower)).hasSize(5);
+        assertThat(requestsOfARead(follower)).hasSize(7);
 
         cluster.meet(sequencer, follower, restarted);
         follower.assertCurrent();
