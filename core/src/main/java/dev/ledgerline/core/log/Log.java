@@ -78,6 +78,16 @@ public final class Log {
         return isFound(number, name -> store.size(name) >= 0);
     }
 
+    /** Whether the store has an object of that name whose checksum is wrong. It reads all of it. */
+    public boolean isDamaged(SlotName name) {
+        try {
+            byte[] bytes = store.read(name.objectName());
+            return bytes != null && !Envelope.SLOT.isIntact(bytes);
+        } catch (CorruptException oversized) {
+            return false;
+        }
+    }
+
     /** The slot may be of a term that this process has yet to hear of. */
     private boolean isFound(long number, Predicate<String> test) {
         return silence.watch(() -> {

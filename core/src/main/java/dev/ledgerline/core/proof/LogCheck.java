@@ -1,5 +1,7 @@
 package dev.ledgerline.core.proof;
 
+import java.util.HashSet;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
@@ -113,6 +115,28 @@ public final class LogCheck {
     /** For a slot that was absent a moment ago. */
     public boolean isPutBack(SlotId missed) {
         return isPutBack(missed, log.milestones().reach().lastCopies().stream());
+    }
+
+    /** Runs {@code reading}, and again whenever it has met a lost or damaged slot that its copy makes up for. */
+    public <T> T mending(Supplier<T> reading) {
+        for (Set<String> met = new HashSet<>(); ; ) {
+            try {
+                return reading.get();
+            } catch (CorruptException damage) {
+                if (!met.add(damage.objectName()) || !isMended(damage.objectName())) {
+                    throw damage;
+                }
+            }
+        }
+    }
+
+    private boolean isMended(String objectName) {
+        return SlotName.parse(objectName)
+                .flatMap(name -> log.milestones().reach().lastCopies().stream()
+                        .filter(copy -> copy.slotName().equals(name))
+                        .findAny())
+                .filter(repair::mendWhole)
+                .isPresent();
     }
 
     private boolean isPutBack(SlotId missed, Stream<SlotCopy> candidates) {

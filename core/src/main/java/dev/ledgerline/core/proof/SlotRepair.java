@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a log's last slots back from their copies. Any process may do so at any time, since that is no more than a second
+ * Puts a log's last slots back from their copies, if they are lost or damaged. Any process may do so at any time, since that is no more than a second
  * landing of the sequencer's own write. Thread-safe.
  */
 record SlotRepair(Storage storage, Log log) {
@@ -32,6 +32,11 @@ record SlotRepair(Storage storage, Log log) {
 
     /** Returns false if the log lacks the slot, and the copy cannot make up for it. */
     boolean mend(SlotCopy copy) {
+        return log.holds(copy.sent().slotId()) || mendWhole(copy);
+    }
+
+    /** The same, also for damage deep in a long slot. */
+    boolean mendWhole(SlotCopy copy) {
         if (!isLacking(copy)) {
             return true;
         } else if (!log.holdsOrHasPassed(copy.confirmed().slotId())) {
@@ -65,7 +70,7 @@ record SlotRepair(Storage storage, Log log) {
     }
 
     private boolean isLacking(SlotCopy copy) {
-        return !log.isStored(copy.slot()) && log.listing().isInLog(copy.slotName()) && log.floor() <= copy.slot();
+        return (!log.isStored(copy.slot()) || log.isDamaged(copy.slotName())) && log.listing().isInLog(copy.slotName()) && log.floor() <= copy.slot();
     }
 
     private void requireObjectsOf(Entry.Commit commit) {

@@ -487,7 +487,7 @@ public final class Head {
     public boolean rebuild(Set<RunId> damaged) {
         TableState rebuilt;
         try {
-            rebuilt = history.newest(peek().upkeep().damaged(), damaged);
+            rebuilt = mending(() -> history.newest(peek().upkeep().damaged(), damaged));
         } catch (CorruptException e) {
             LOG.error("{} cannot be rebuilt: {}", storage.store().location(), e.detail());
             return false;
@@ -500,9 +500,14 @@ public final class Head {
 
     /** Starts again from the newest root, like a process that has met no damage yet. */
     public void reload() {
-        if (!replace(history.newest(List.of(), Set.of()))) {
+        if (!replace(mending(() -> history.newest(List.of(), Set.of())))) {
             reload();
         }
+    }
+
+    /** See {@link LogCheck#mending}. */
+    public <T> T mending(Supplier<T> reading) {
+        return check.mending(reading);
     }
 
     TermProof proof() {

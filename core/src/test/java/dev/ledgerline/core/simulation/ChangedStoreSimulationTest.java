@@ -1,5 +1,7 @@
 package dev.ledgerline.core.simulation;
 
+import dev.ledgerline.core.log.SlotCopy;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
@@ -33,6 +35,11 @@ class ChangedStoreSimulationTest {
         if (Seeds.areUsual()) {
             assertThat(counts).containsKeys("stopped", "went on");
         }
+    }
+
+    @Test
+    void aLastSlotThatIsLostOrDamagedComesFromItsCopy() {
+        Seeds.play("1-12", seed -> new LostSlot(seed).play());
     }
 
     private abstract static class Story {
@@ -123,7 +130,7 @@ class ChangedStoreSimulationTest {
             });
         }
 
-        private Bench.Node anyNode() {
+        Bench.Node anyNode() {
             return nodes.get(bench.random.nextInt(nodes.size()));
         }
 
@@ -154,6 +161,40 @@ class ChangedStoreSimulationTest {
             nodes.get(0).sleep(Duration.ofSeconds(3));
             assertThat(endsStopped(later)).as("a refusal of a sound table").isFalse();
             return isEmptied ? "emptied" : "set back";
+        }
+    }
+
+    private static final class LostSlot extends Story {
+        LostSlot(long seed) {
+            super(seed);
+        }
+
+        @Override
+        String tell() {
+            CheckedTable table = load(TableFixture.NAME);
+            pause(2000);
+            loaded.clear();
+            nodes.get(0).sleep(Duration.ofSeconds(10));
+            for (int fences = bench.random.nextInt(3); fences > 0; fences--) {
+                TableFixture.takeOver(anyNode().ledger.table(table.name));
+            }
+            objects.names().stream()
+                    .filter(name -> name.contains(TableFixture.SLOT_COPY))
+                    .flatMap(name -> SlotCopy.parse(name.substring(name.lastIndexOf('/') + 1)).stream())
+                    .max(Comparator.comparingLong(SlotCopy::slot))
+                    .map(copy -> TableFixture.logFolder(objects) + copy.slotName().objectName())
+                    .filter(name -> objects.size(name) > 0)
+                    .ifPresent(this::spoil);
+            assertThat(endsStopped(table)).as("a refusal of a table that can be mended").isFalse();
+            return "went on";
+        }
+
+        private void spoil(String slot) {
+            if (bench.random.nextBoolean()) {
+                objects.delete(List.of(slot));
+            } else {
+                objects.flipBit(slot, bench.random.nextInt((int) objects.size(slot)));
+            }
         }
     }
 

@@ -377,7 +377,12 @@ class FeedRacesTest {
         List<String> wanted = Stream.concat(ofTerm.stream(), Stream.of(".*/fence", "_catalog/t/\\d+", ".*/log/.*\\d"))
                 .toList();
         List<StoreStep> reads = steps.stream().filter(Kind.READ.of("")).toList();
-        assertThat(reads).hasSameSizeAs(wanted);
+        // A look also reads the last record of each series, if there is one.
+        long lastRecords = reads.stream()
+                .filter(read -> read.name().contains("/_tenure") && cluster.store.objects().size(read.name()) >= 0)
+                .count();
+        assertThat(lastRecords).isIn(0L, 2L);
+        assertThat(reads).hasSize(wanted.size() + (int) lastRecords);
         assertThat(wanted)
                 .allMatch(name -> reads.stream().anyMatch(read -> read.name().matches(name)));
     }

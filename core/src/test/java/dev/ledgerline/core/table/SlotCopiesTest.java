@@ -1,5 +1,12 @@
 package dev.ledgerline.core.table;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.ledgerline.core.store.SimulatedCrash;
+import java.math.BigInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.Random;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -113,7 +120,6 @@ class SlotCopiesTest {
 
     @ParameterizedTest(name = "remote: {0}")
     @ValueSource(booleans = {false, true})
-    @KnownBug(value = "lost-slot-before-a-fence", failsWith = "it is missing")
     void soIsOneThatOnlyAFenceFollows(boolean remote) {
         Node first = start("a", remote);
         first.append(3);
@@ -130,6 +136,66 @@ class SlotCopiesTest {
 
         assertThat(objects.names()).contains(lost);
         cluster.assertDurable();
+    }
+
+    @ParameterizedTest(name = "remote: {0}, fences: {1}, files: {2}")
+    @CsvSource({"false,0,1", "false,2,1", "false,0,900", "true,0,1", "true,2,1", "true,0,900", "true,2,900"})
+    void soIsOneThatIsDamaged(boolean remote, int fences, int files) {
+        Node first = start("a", remote);
+        first.append(2);
+        Random random = new Random(1);
+        first.commit(new Edit(
+                Stream.generate(() -> new BigInteger(256, random).toString(32))
+                        .limit(files)
+                        .collect(Collectors.toMap(path -> path, path -> 1L)),
+                Set.of()));
+        String damaged = lastSlot();
+        byte[] bytes = objects.read(damaged);
+        first.store.crash();
+        for (int i = 0; i < fences; i++) {
+            TableFixture.takeOver(start("", remote).table());
+        }
+        objects.flipBit(damaged, bytes.length - 9);
+
+        start("c", remote).assertCurrent();
+
+        assertThat(objects.read(damaged)).isEqualTo(bytes);
+        cluster.assertDurable();
+    }
+
+    @Test
+    void soIsOneThatOnlyTheHistoryNeeds() {
+        Node node = cluster.start("a");
+        node.append(3);
+        String lost = lastSlot();
+        TableFixture.takeOver(cluster.start().table());
+        node.assertCurrent();
+        node.resources.resources().cache().clear();
+        objects.delete(List.of(lost));
+
+        assertThat(node.table().commitAt(3).info().version()).isEqualTo(3);
+
+        assertThat(objects.names()).contains(lost);
+    }
+
+    @Test
+    void ofTwoWhoMendADamagedSlotNeitherDeletesTheOthers() {
+        cluster.store.tellObjectsApart();
+        Node first = cluster.start("a");
+        first.append(3);
+        first.store.crash();
+        String damaged = lastSlot();
+        byte[] bytes = objects.read(damaged);
+        objects.truncate(damaged, 10);
+        Node slow = cluster.start("b");
+        slow.pauseAt(Kind.DELETE.of(damaged), () -> {
+            cluster.start("c").assertCurrent();
+            slow.store.crashAt(0, SLOT);
+        });
+
+        assertThatThrownBy(slow::version).isInstanceOf(SimulatedCrash.class);
+
+        assertThat(objects.read(damaged)).isEqualTo(bytes);
     }
 
     @ParameterizedTest(name = "remote: {0}")

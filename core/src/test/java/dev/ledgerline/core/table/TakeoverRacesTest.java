@@ -204,7 +204,8 @@ class TakeoverRacesTest {
         var unused = catchThrowable(() -> TableFixture.takeOver(successor.table()));
 
         assertRefused(ErrorCode.CORRUPT, successor::version);
-        assertRefused(ErrorCode.CORRUPT, () -> sendUnread(successor, Edit.add("twice", 1), CommitOptions.NONE));
+        assertThatThrownBy(() -> sendUnread(successor, Edit.add("twice", 1), CommitOptions.NONE))
+                .hasMessageContaining("is damaged");
     }
 
     @Test
