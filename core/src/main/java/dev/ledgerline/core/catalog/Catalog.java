@@ -1,5 +1,6 @@
 package dev.ledgerline.core.catalog;
 
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
@@ -198,9 +199,14 @@ public final class Catalog {
     private boolean tryFinishRename(CatalogRecord record) {
         CatalogRecord arrival = arrivalAfter(record);
         if (arrival != null) {
-            publish(record, arrival);
+            finish(record, arrival);
         }
         return arrival != null;
+    }
+
+    /** Like {@link #publish}, for a record that is decided already. No read is answered before it, so it has room on a full store. */
+    CatalogRecord finish(CatalogRecord last, CatalogRecord next) {
+        return new RoomForReads(root).spendOn(() -> publish(last, next));
     }
 
     /** A name that is reserved belongs to the table as soon as its old one has been freed for it. */

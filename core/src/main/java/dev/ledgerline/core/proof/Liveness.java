@@ -6,7 +6,6 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.tenure.Panel;
 import dev.ledgerline.core.tenure.ReadProof;
 import dev.ledgerline.core.tenure.Tenure;
@@ -183,18 +182,6 @@ public final class Liveness {
             end(term);
         } else {
             tenureOf(term).end();
-        }
-    }
-
-    /**
-     * For a caller that will wait until the sequencer gives no word, since the record has met this {@code failure}. Throws
-     * unless the store is full or, in format 4, has deleted the marker. That wait alone trusts the sequencer's clocks.
-     */
-    public void endWithoutRecord(Term term, StoreException failure) {
-        if (term.tenure() == null) {
-            withdraw(term);
-        } else if (failure.isDenied() || !StoreException.tellsOfFullStore(failure)) {
-            throw failure;
         }
     }
 

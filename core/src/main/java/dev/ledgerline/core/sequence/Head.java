@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
@@ -91,7 +92,7 @@ public final class Head {
         }
     }
 
-    Head(Storage storage, Log log, History history, Leadership leadership, SetBackCheck setBack, Tenures tenures) {
+    Head(Storage storage, Log log, History history, Leadership leadership, SetBackCheck setBack, Tenures tenures, RoomForReads room) {
         this.storage = storage;
         this.platform = storage.platform();
         this.log = log;
@@ -108,6 +109,7 @@ public final class Head {
                 platform,
                 liveness,
                 fences,
+                room,
                 leadership,
                 this::peek,
                 (found, insists) -> sequencersWord.ask(found, insists));
@@ -396,7 +398,7 @@ public final class Head {
         }
     }
 
-    /** Lets this process read a store in which it may not end a term. */
+    /** Lets this process read a store in which it may write no fence, as far as milestones tell. */
     public void serveNoClients() {
         watermark.serveNoClients();
     }

@@ -1,5 +1,6 @@
 package dev.ledgerline.core.sequence;
 
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
@@ -59,7 +60,7 @@ public record TableLog(
         Leadership leadership = new Leadership();
         Versions versions = new Versions(log, roots, new StoreDates(storage.store(), clock), clock);
         SetBackCheck setBack = new SetBackCheck(storage, binding.placement().folder(root), versions.witnesses());
-        Head head = new Head(storage, log, history, leadership, setBack, tenures);
+        Head head = new Head(storage, log, history, leadership, setBack, tenures, new RoomForReads(root));
         return new TableLog(
                 binding.name(),
                 storage,

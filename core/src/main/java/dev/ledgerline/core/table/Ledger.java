@@ -121,7 +121,7 @@ public final class Ledger implements AutoCloseable {
         this.discovery = new TableDiscovery(resources.platform(), catalog, tables, members, schedule);
         this.spreading = new Spreading(resources.platform(), tables, shares);
         this.leases = new TableLeases(tables, schedule);
-        this.ballast = new BallastKeeper(root, resources.platform(), tables);
+        this.ballast = new BallastKeeper(root, resources.platform(), tables, members);
         this.peerRequests = new PeerRequests(tables, members, peers);
         this.caches = new MemberCaches(members, peers, resources);
         this.resignation = new Resignation(resources, tables, new ChangeNotes(root));

@@ -1,5 +1,8 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.store.RoomForReads;
+import dev.ledgerline.core.store.Ballast;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -243,6 +246,22 @@ final class Cluster implements AutoCloseable {
                 .delete(store.objects().names().stream()
                         .filter(name -> name.contains("/0-reached"))
                         .toList());
+    }
+
+    /** Reserves room for so many tables. These processes can then store only as much as is deleted. */
+    void fillUp(int tables, Node... full) {
+        MemoryStore objects = store.objects();
+        Ballast.forAlter(objects).restore(0);
+        Ballast.forFreeing(objects).restore(0);
+        new RoomForReads(objects).restore(RoomForReads.piecesFor(tables));
+        long capacity = objects.totalBytes();
+        for (Node node : full) {
+            node.store.onEveryStep(step -> {
+                if (step.kind() == Kind.CREATE && objects.totalBytes() >= capacity) {
+                    throw new StoreException("Could not write " + step.name() + ": No space left on device");
+                }
+            });
+        }
     }
 
     String dataFile(String path) {

@@ -144,11 +144,15 @@ class FeedRacesTest {
     }
 
     @Test
-    void aProbeServesAnUnconfirmedSlotFromAStoreThatTakesNoWrites() {
+    void aProbeServesAnUnconfirmedSlotFromAFullStoreOnlyWhileRoomIsKept() {
         sequencer.store.crashAt(0, Kind.CREATED.of("log/"));
         assertThatThrownBy(() -> sequencer.append(1)).isInstanceOf(SimulatedCrash.class);
+        Cluster.Node early = cluster.start();
+        failCreates(early, FULL);
+        assertRefused(ErrorCode.BUSY, early::version);
+
         Cluster.Node reader = cluster.start();
-        failCreates(reader, isOldStore ? "The store failed." : FULL);
+        cluster.fillUp(1, reader);
         assertThat(reader.version()).isEqualTo(2);
     }
 
@@ -156,7 +160,9 @@ class FeedRacesTest {
     void aCommandReadsAStoreInWhichItMayNotEndATermButACoordinatorDoesNot() {
         Cluster.Node command = cluster.start();
         command.store.onEveryStep(this::denyEnding);
-        assertThat(command.version()).isEqualTo(1);
+        sequencer.append(1);
+        sequencer.ledger.tidy();
+        assertThat(command.version()).isEqualTo(2);
 
         sequencer.append(1);
         follower.feedLink = delivery -> new byte[0];
@@ -183,10 +189,21 @@ class FeedRacesTest {
     }
 
     @Test
-    @KnownBug(value = "read-rested-on-the-sequencers-clock", failsWith = "the versions in the order served")
     void norByOneWhoseClocksStoodStill() {
-        assumeFalse(isOldStore);
         assertNotTakenBackAfterAFreeze(FULL, Duration.ZERO);
+    }
+
+    @Test
+    void aCommandThatMayNotWriteServesNoSlotThatSuchASequencerCouldTakeBack() {
+        Cluster.Node command = cluster.startWithOwnClock();
+        command.store.onEveryStep(this::denyEnding);
+        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> assertRefused(ErrorCode.BUSY, command::version)
+                .hasMessageContaining("may not write"));
+
+        sequencer.append(1);
+        sequencer.ledger.tidy();
+
+        assertThat(command.version()).isEqualTo(2);
     }
 
     /** The sequencer is frozen once its slot has landed, and afterwards its wall clock alone is {@code noticed} ahead. */
@@ -194,7 +211,11 @@ class FeedRacesTest {
         Cluster.Node reader = cluster.startRemoteWithOwnClock("reader");
         reader.feedLink = frozen -> new byte[0];
         reader.proofLink = reader.feedLink;
-        failCreates(reader, failure);
+        if (failure.equals(FULL)) {
+            cluster.fillUp(1, reader);
+        } else {
+            failCreates(reader, failure);
+        }
         List<Long> served = new ArrayList<>();
         sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
             try {
@@ -343,14 +364,6 @@ class FeedRacesTest {
     }
 
     @Test
-    void aSlotThatACommandWithoutTheRightToEndATermServedIsNeverTakenBack() {
-        Cluster.Node command = cluster.start();
-        command.store.onEveryStep(this::denyEnding);
-
-        assertNeverTakenBack(command::version);
-    }
-
-    @Test
     void cleanupDeletesTheMarkerOfATakeoverThatCrashed() {
         assumeTrue(isOldStore);
         List<String> inForce = cluster.objects("terms/");
@@ -388,7 +401,7 @@ class FeedRacesTest {
     }
 
     private void denyEnding(StoreStep step) {
-        if (step.kind() == (isOldStore ? Kind.DELETE : Kind.CREATE)) {
+        if (step.kind() == Kind.DELETE || step.kind() == Kind.CREATE) {
             throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
         }
     }

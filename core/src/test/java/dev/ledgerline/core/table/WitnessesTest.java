@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.api.KnownBug;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -100,6 +101,14 @@ class WitnessesTest {
         assertThat(timeOfTakeoverAndCommit(cluster.startRemote(""))).isBetween(LOOK_LASTS, Duration.ofMillis(1100));
 
         List.of(sequencer, follower).forEach(Node::assertCurrent);
+    }
+
+    @Test
+    @KnownBug(value = "witnesses-whose-clocks-stood-still", failsWith = "the version after the command's commit")
+    void thatHoldsThoughTheClocksOfAllWitnessesStoodStill() {
+        long committed = cluster.startRemoteWithOwnClock("").commit(Model.Edit.add("unseen", 1));
+
+        assertThat(follower.version()).as("the version after the command's commit").isEqualTo(committed);
     }
 
     @Test

@@ -217,7 +217,9 @@ public final class Committer {
                 return;
             }
             outcome.noteNewIn(recent);
-            checkpointer.relieve(inlineBytes);
+            if (waitsForCheckpoints()) {
+                checkpointer.relieve(inlineBytes);
+            }
             preparations++;
             if (holdsAllFiles()) {
                 closeGate();
@@ -332,9 +334,14 @@ public final class Committer {
             return state;
         }
 
+        /** A new retention may be what frees a store that has no room for a checkpoint. */
+        private boolean waitsForCheckpoints() {
+            return !(request.write() instanceof Write.Alter alter && alter.alteration().retention() != null);
+        }
+
         @Override
         public boolean isPreparedFor(TableState draft) {
-            boolean quick = !checkpointer.isBehind(draft, inlineBytes)
+            boolean quick = !(waitsForCheckpoints() && checkpointer.isBehind(draft, inlineBytes))
                     && resolution.probesLeft(draft.files()) + revivals.probesLeft(draft)
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && vacuumed.isPreparedFor(draft)
