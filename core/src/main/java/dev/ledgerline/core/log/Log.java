@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and creates one table's slots, and keeps the floor below which they may be gone. Thread-safe. */
@@ -43,7 +44,9 @@ public final class Log {
         this.strays = new Strays(store);
         this.floors = new Floors(store, strays);
         this.notices = new LossNotices(store);
-        this.milestones = new Milestones(binding);
+        this.milestones = new Milestones(
+                binding,
+                new CopyDates(storage.store(), binding, storage.resources().cores()));
         this.markers = new TermMarkers(store);
         this.objects = new SlotObjects(storage, store, terms, strays, silence);
         this.listing = new SlotListing(this, store, terms, objects, silence);
@@ -284,6 +287,11 @@ public final class Log {
     /** Whether the store may still lack this slot, which has been read from its copy. Reads nothing. */
     public boolean hasStandIn(long slot) {
         return store.standsIn(nameOf(slot));
+    }
+
+    /** When the store got this slot's copy, as far as that is {@linkplain CopyDates still known}. */
+    public LongStream copiedMillis(long slot) {
+        return milestones.copyDates().of(terms.nameOf(slot));
     }
 
     /** Comes before a fence, a slot, a root, a milestone and the answer to a repeat. As a rule there are none. */

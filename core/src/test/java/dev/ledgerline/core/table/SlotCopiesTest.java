@@ -15,8 +15,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.log.CopyDates;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.TableLog;
@@ -44,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlotCopiesTest {
     private static final Predicate<StoreStep> SLOT = Kind.CREATE.of("/log/");
     private static final Predicate<StoreStep> COPY = Kind.CREATE.of(TableFixture.SLOT_COPY);
+    private static final Duration RETENTION = TableFixture.DEFINITION.retention();
     private static final CommitOptions KEYED = CommitOptions.NONE.withIdempotencyKey("key");
 
     @AutoClose
@@ -567,32 +568,116 @@ class SlotCopiesTest {
         assertThat(node.send(Edit.remove("file-1"), KEYED)).isEqualTo(3);
     }
 
-    @Test
-    void aVersionsRetentionDoesNotBeginBeforeTheLateSlotIsStored() {
-        Node node = cluster.startRemote("a");
-        node.append(2);
-        holdSlotBack(node);
-        cluster.clock.advance(
-                node.table().log().head().peek().definition().retention().plusMinutes(1));
+    @ParameterizedTest
+    @ValueSource(strings = {"its sequencer", "a follower", "a newcomer", "a command", "a restarted coordinator"})
+    void nobodyServesTheVersionBeforeALoneCopyAsTheNewest(String reader) {
+        Node sequencer = cluster.startRemote("a");
+        Node follower = cluster.startRemote("b");
+        sequencer.append(2);
+        follower.assertCurrent();
+        holdSlotBack(sequencer);
 
-        assertThat(node.version()).isEqualTo(3);
-        assertThat(node.files(At.version(2))).isEqualTo(cluster.model.newest());
+        Node first =
+                switch (reader) {
+                    case "its sequencer" -> sequencer;
+                    case "a follower" -> follower;
+                    case "a newcomer" -> cluster.startRemote("c");
+                    case "a command" -> cluster.startRemote("");
+                    default -> {
+                        sequencer.store.crash();
+                        yield cluster.startRemote("a");
+                    }
+                };
+
+        assertThat(first.version()).isEqualTo(3);
     }
 
     @Test
-    @KnownBug(value = "late-slot-lengthens-a-retention", failsWith = "a read after the retention")
-    void itBeginsOnceTheCopyHasBeenServed() {
+    void aVersionsRetentionDoesNotBeginBeforeALateCopyIsStored() {
+        giveTheStoreAClock();
         Node node = cluster.startRemote("a");
         node.append(2);
         holdSlotBack(node);
+        String copy = cluster.copies().get(0);
+        byte[] bytes = objects.read(copy);
+        objects.delete(List.of(copy));
+        cluster.clock.advance(RETENTION.plusMinutes(1));
+        assertThat(node.version()).isEqualTo(2);
+
+        cluster.store.create(copy, ByteBuffer.wrap(bytes));
+
+        assertThat(node.version()).isEqualTo(3);
+        assertVersionTwoExpiresAt(cluster.clock.nowMillis() + RETENTION.toMillis(), node);
+    }
+
+    @Test
+    void itBeginsOnceTheCopyHasBeenServed() {
+        giveTheStoreAClock();
+        Node node = cluster.startRemote("a");
+        node.append(2);
+        long dueMillis = cluster.clock.nowMillis() + RETENTION.toMillis();
+        holdSlotBack(node);
         assertThat(node.version()).isEqualTo(3);
 
-        cluster.clock.advance(
-                node.table().log().head().peek().definition().retention().plusMinutes(1));
+        assertVersionTwoExpiresAt(dueMillis, node);
+    }
 
-        assertThat(catchThrowable(() -> node.files(At.version(2))))
-                .as("a read after the retention")
-                .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
+    @ParameterizedTest(name = "its sequencer dies: {0}, the first note fails: {1}")
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void alsoOnceTheSlotIsStoredAndTheCopyPruned(boolean dies, boolean noteFails) {
+        giveTheStoreAClock();
+        Node node = cluster.startRemote("a");
+        node.append(2);
+        long dueMillis = cluster.clock.nowMillis() + RETENTION.toMillis();
+        holdSlotBack(node);
+        String copy = cluster.copies().get(0);
+        assertThat(node.version()).isEqualTo(3);
+        cluster.clock.advance(Duration.ofSeconds(15));
+        node.store.heal();
+        if (dies) {
+            node.store.crash();
+            node = cluster.startRemote("a");
+        }
+        if (noteFails) {
+            node.store.failAlways(Kind.CREATE.of(CopyDates.FOLDER));
+            appendAndPrune(node);
+            assertThat(cluster.copies()).hasSize(2).contains(copy);
+            node.store.heal();
+        }
+
+        appendAndPrune(node);
+
+        assertThat(cluster.copies()).hasSize(1).doesNotContain(copy);
+        assertVersionTwoExpiresAt(dueMillis, cluster.startRemote("b"));
+        assertThat(cluster.objects(CopyDates.FOLDER)).hasSize(1);
+        assertThat(node.table().verify().problems()).isEmpty();
+        for (int round = 0; round < 5; round++) {
+            appendAndPrune(node);
+            node.table().checkpoint(false);
+        }
+        cluster.clock.advance(RETENTION.multipliedBy(2));
+        node.ledger.clean();
+        assertThat(cluster.objects(CopyDates.FOLDER)).isEmpty();
+    }
+
+    private void appendAndPrune(Node node) {
+        String path = "later-" + node.version();
+        objects.create(cluster.dataFile(path), ByteBuffer.allocate(1));
+        node.send(Edit.add(path, 1), CommitOptions.NONE);
+        node.table().log().takeover().recordMilestone();
+    }
+
+    private void giveTheStoreAClock() {
+        cluster.store.setClock(cluster.clock::nowMillis);
+        cluster.store.touchAll();
+    }
+
+    private void assertVersionTwoExpiresAt(long dueMillis, Node reader) {
+        reader.version();
+        cluster.clock.advance(Duration.ofMillis(dueMillis - 2000 - cluster.clock.nowMillis()));
+        assertThat(reader.files(At.version(2))).isEqualTo(cluster.model.newest());
+        cluster.clock.advance(Duration.ofSeconds(4));
+        assertRefused(ErrorCode.VERSION_EXPIRED, () -> reader.files(At.version(2)));
     }
 
     /** Version 3 is in flight for over a second, and only its copy has landed. Returns the slot's name. */
