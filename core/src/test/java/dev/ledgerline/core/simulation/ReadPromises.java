@@ -43,10 +43,9 @@ final class ReadPromises {
         @Override
         public void afterStep() {
             for (Network.Coordinator coordinator : world.network.coordinators()) {
-                for (TableStatus table : coordinator.ledger().status()) {
-                    if (table.name().equals(TableFixture.NAME) && table.version() > world.truth.model.version()) {
-                        throw new AssertionError(coordinator.machine().address + " is at version " + table.version());
-                    }
+                long version = TableFixture.knownVersion(coordinator.ledger());
+                if (version > world.truth.model.version()) {
+                    throw new AssertionError(coordinator.machine().address + " is at version " + version);
                 }
             }
         }

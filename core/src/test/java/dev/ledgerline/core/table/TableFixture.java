@@ -119,6 +119,17 @@ public final class TableFixture implements AutoCloseable {
                 .orElse(Placement.inPlace(NAME));
     }
 
+    /** The version of {@link #NAME} that a process last knew, or -1. Reads nothing. */
+    public static long knownVersion(Ledger ledger) {
+        for (OpenTable table : ledger.openTables().all()) {
+            TableState known = table.log().head().peek();
+            if (table.log().name().equals(NAME) && known.exists()) {
+                return known.version();
+            }
+        }
+        return -1;
+    }
+
     public static TableLog logOf(Table table) {
         return table.log();
     }

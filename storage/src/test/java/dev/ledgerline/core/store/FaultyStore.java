@@ -222,6 +222,13 @@ public final class FaultyStore implements Store {
         }
     }
 
+    /** Equal to an earlier one only if no object has changed or become durable since. */
+    public List<Long> fingerprint() {
+        synchronized (disk) {
+            return List.of(disk.objects.changes(), (long) disk.unsynced.size());
+        }
+    }
+
     /** A copy of what a power cut would leave now. */
     public MemoryStore durableObjects() {
         synchronized (disk) {
