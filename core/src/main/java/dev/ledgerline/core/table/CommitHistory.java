@@ -114,11 +114,10 @@ final class CommitHistory {
     }
 
     private CommitInfo creationInfo(TableState head) {
-        Instant time =
-                Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
+        long loggedMillis = table.log().require(head.createdSlot()).timeMillis();
         return new CommitInfo(
                 0,
-                time,
+                Instant.ofEpochMilli(loggedMillis),
                 "create",
                 null,
                 null,
@@ -131,7 +130,7 @@ final class CommitHistory {
                 CommitKind.CREATE,
                 false,
                 CommitEffect.NONE,
-                null);
+                null).withTime(Instant.ofEpochMilli(table.versions().creationMillis(head.createdSlot(), loggedMillis)));
     }
 
     private List<Run> open(List<RunRef> refs) {
