@@ -96,15 +96,16 @@ class ReleasedTablesTest {
     }
 
     @Test
-    @KnownBug(value = "private-keys-spoiled-an-old-repeat", failsWith = "the refusal of the repeat")
-    void soItIsOnceTheTableHasRealKeys() {
+    void onceTheTableHasRealKeysItIsNotToldThatItWroteNothing() {
         String line = "{\"add\":{\"path\":\"unsaved\",\"size\":1,\"keys\":{\"id\":[1,2]}}}";
         try (SampleTable sample = SampleTable.open(unzip("307fced9"))) {
             send(sample, line.replace("unsaved", "keyed"), CommitOptions.NONE);
 
-            assertThat(catchThrowable(() -> send(sample, line, "unsaved commit", 2)))
-                    .as("the refusal of the repeat")
-                    .isNull();
+            for (String repeat : List.of(line, line.replace("{\"id\":[1,2]}", "[\"id\"]"))) {
+                assertRefused(ErrorCode.OUTCOME_UNKNOWN, () -> send(sample, repeat, "unsaved commit", 2))
+                        .hasMessageContaining("used for version 6");
+            }
+            assertThat(send(sample, add("unsaved"), "unsaved commit", 2)).isEqualTo(CommitResult.at(6));
         }
     }
 
