@@ -487,6 +487,7 @@ class SlotCopiesTest {
     void aFullStoreIsReadFromTheCopyAndGetsTheSlotBeforeAFence() {
         Node first = cluster.startRemote("a");
         first.append(3);
+        first.ledger.tidy();
         first.store.crash();
         String lost = loseLastSlot();
         Node restarted = cluster.startRemote("a");
