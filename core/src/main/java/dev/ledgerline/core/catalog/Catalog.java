@@ -1,6 +1,5 @@
 package dev.ledgerline.core.catalog;
 
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
@@ -10,6 +9,7 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Ordinals;
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;

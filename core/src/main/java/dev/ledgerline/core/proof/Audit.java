@@ -56,7 +56,10 @@ public final class Audit {
         RootName root = Roots.newestOf(known);
         long first = root == null ? known.firstSlot() : root.slot();
         OptionalLong absent = log.listing().firstAbsent(Math.min(first, auditedSlot), known.slot());
-        if (root != null && root.slot() < auditedSlot && absent.equals(OptionalLong.of(first)) && history.hasRootAfter(first - 1)) {
+        if (root != null
+                && root.slot() < auditedSlot
+                && absent.equals(OptionalLong.of(first))
+                && history.hasRootAfter(first - 1)) {
             // The root's own slot is listed only in the root's place.
             absent = log.listing().firstAbsent(first + 1, known.slot());
         }

@@ -1,7 +1,5 @@
 package dev.ledgerline.core.proof;
 
-import java.util.HashSet;
-import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Log;
@@ -10,6 +8,7 @@ import dev.ledgerline.core.log.Reach;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.SlotId;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.log.replay.History;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
@@ -18,6 +17,7 @@ import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -253,7 +253,10 @@ public final class LogCheck {
     void heedNoticesBeyond(TableState known) {
         together(this::heedLosses, () -> {
             Reach reach = log.milestones().reach();
-            if (!reach.confirmed().map(Milestones.Milestone::slotId).map(known::hasPassed).orElse(true)) {
+            if (!reach.confirmed()
+                    .map(Milestones.Milestone::slotId)
+                    .map(known::hasPassed)
+                    .orElse(true)) {
                 heed(reach);
             }
         });
@@ -334,7 +337,8 @@ public final class LogCheck {
             }
             if (reach.coveredUpTo(milestoneOf(served)).filter(isEnough).isEmpty()) {
                 requireMilestone(served.slot(), milestoneOf(served));
-                // It may be the first to state a fence, and a rival in the place of a lost one has looked for it too soon.
+                // It may be the first to state a fence, and a rival in the place of a lost one has looked for it too
+                // soon.
                 if (served.endsWithFence()) {
                     require(lastOf(served));
                 }

@@ -70,7 +70,9 @@ record SlotRepair(Storage storage, Log log) {
     }
 
     private boolean isLacking(SlotCopy copy) {
-        return (!log.isStored(copy.slot()) || log.isDamaged(copy.slotName())) && log.listing().isInLog(copy.slotName()) && log.floor() <= copy.slot();
+        return (!log.isStored(copy.slot()) || log.isDamaged(copy.slotName()))
+                && log.listing().isInLog(copy.slotName())
+                && log.floor() <= copy.slot();
     }
 
     private void requireObjectsOf(Entry.Commit commit) {

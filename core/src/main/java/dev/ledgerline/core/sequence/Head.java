@@ -1,6 +1,5 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
@@ -25,6 +24,7 @@ import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,7 +92,14 @@ public final class Head {
         }
     }
 
-    Head(Storage storage, Log log, History history, Leadership leadership, SetBackCheck setBack, Tenures tenures, RoomForReads room) {
+    Head(
+            Storage storage,
+            Log log,
+            History history,
+            Leadership leadership,
+            SetBackCheck setBack,
+            Tenures tenures,
+            RoomForReads room) {
         this.storage = storage;
         this.platform = storage.platform();
         this.log = log;

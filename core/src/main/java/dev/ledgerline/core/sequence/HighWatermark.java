@@ -1,6 +1,5 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
@@ -11,6 +10,7 @@ import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.proof.TermProof.Claim;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.sequence;
 
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
@@ -16,6 +15,7 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.SetBackCheck;
 import dev.ledgerline.core.store.RetentionClock;
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.tenure.Tenures;
 import java.util.function.Function;

@@ -1,10 +1,10 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Ballast;
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +31,8 @@ final class BallastKeeper {
 
     void restoreIfDue() {
         // The other members may have as many.
-        int pieces = RoomForReads.piecesFor((long) tables.all().size() * members.all().size());
+        int pieces = RoomForReads.piecesFor(
+                (long) tables.all().size() * members.all().size());
         if (platform.nanoTime() - nextNanos < 0 && pieces <= keptPieces) {
             return;
         }

@@ -78,7 +78,10 @@ final class Repeats {
         columns = Objects.requireNonNullElse(columns, head.definition());
         return new Reading(
                 asStated(schemaFor(earlier, columns, head.features()), options.schemaVersion()),
-                earlier != null && earlier.outcome().sent() == null && hasOneReading(earlier, head.features()) && hadOneSchema(head, earlier)
+                earlier != null
+                                && earlier.outcome().sent() == null
+                                && hasOneReading(earlier, head.features())
+                                && hadOneSchema(head, earlier)
                         ? Sent.ANY_SCHEMA
                         : columns.schemaId());
     }

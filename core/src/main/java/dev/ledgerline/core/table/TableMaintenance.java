@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import java.util.Set;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.cluster.CurrentLeader;
@@ -27,6 +26,7 @@ import dev.ledgerline.core.upkeep.vacuum.Vacuum;
 import dev.ledgerline.core.upkeep.vacuum.VacuumSchedule;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -110,7 +110,8 @@ final class TableMaintenance {
 
     /** Returns whether there was work. */
     boolean compact(Compactor.Size lane) {
-        return ifLeadingWithRoom("compaction " + lane, leader -> leader.compactor().runDue(lane));
+        return ifLeadingWithRoom(
+                "compaction " + lane, leader -> leader.compactor().runDue(lane));
     }
 
     /** Returns whether there was work. */

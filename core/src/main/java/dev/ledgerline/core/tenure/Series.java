@@ -79,7 +79,8 @@ final class Series {
 
         /** Whether a series that has that record can go on to this one. */
         boolean mayFollow(Found earlier) {
-            return number > earlier.number && (!isOpen() || (!earlier.endsAll() && revoked.containsAll(earlier.revoked)));
+            return number > earlier.number
+                    && (!isOpen() || (!earlier.endsAll() && revoked.containsAll(earlier.revoked)));
         }
     }
 

@@ -1,11 +1,10 @@
 package dev.ledgerline.core.simulation;
 
-import dev.ledgerline.core.log.SlotCopy;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -13,6 +12,7 @@ import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.core.tenure.ReadProof;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -182,10 +182,13 @@ class ChangedStoreSimulationTest {
                     .filter(name -> name.contains(TableFixture.SLOT_COPY))
                     .flatMap(name -> SlotCopy.parse(name.substring(name.lastIndexOf('/') + 1)).stream())
                     .max(Comparator.comparingLong(SlotCopy::slot))
-                    .map(copy -> TableFixture.logFolder(objects) + copy.slotName().objectName())
+                    .map(copy ->
+                            TableFixture.logFolder(objects) + copy.slotName().objectName())
                     .filter(name -> objects.size(name) > 0)
                     .ifPresent(this::spoil);
-            assertThat(endsStopped(table)).as("a refusal of a table that can be mended").isFalse();
+            assertThat(endsStopped(table))
+                    .as("a refusal of a table that can be mended")
+                    .isFalse();
             return "went on";
         }
 

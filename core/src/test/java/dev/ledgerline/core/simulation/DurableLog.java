@@ -230,7 +230,8 @@ final class DurableLog {
     /** No process takes the term for ended before both series say so. */
     private boolean mayLoseItsOnlyEnd() {
         return world.truth.losingRecords.contains(tenure)
-                && Stream.of(Tenures.FOLDER, Tenures.MIRRORS).anyMatch(series -> endingsIn(series).noneMatch(this::endsTerm));
+                && Stream.of(Tenures.FOLDER, Tenures.MIRRORS)
+                        .anyMatch(series -> endingsIn(series).noneMatch(this::endsTerm));
     }
 
     private boolean endsTerm(Ending ending) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.table.TableFixture;
-import dev.ledgerline.core.table.TableStatus;
 import java.util.Map;
 import java.util.Set;
 

@@ -1,8 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.store.RoomForReads;
-import dev.ledgerline.core.store.Ballast;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
@@ -27,9 +24,12 @@ import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
+import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.SimulatedCrash;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;

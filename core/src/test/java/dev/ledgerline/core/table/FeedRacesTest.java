@@ -3,13 +3,11 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreException;
@@ -392,7 +390,8 @@ class FeedRacesTest {
         List<StoreStep> reads = steps.stream().filter(Kind.READ.of("")).toList();
         // A look also reads the last record of each series, if there is one.
         long lastRecords = reads.stream()
-                .filter(read -> read.name().contains("/_tenure") && cluster.store.objects().size(read.name()) >= 0)
+                .filter(read -> read.name().contains("/_tenure")
+                        && cluster.store.objects().size(read.name()) >= 0)
                 .count();
         assertThat(lastRecords).isIn(0L, 2L);
         assertThat(reads).hasSize(wanted.size() + (int) lastRecords);

@@ -1,14 +1,6 @@
 package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
-import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.core.store.SimulatedCrash;
-import dev.ledgerline.core.catalog.Catalog;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static dev.ledgerline.core.table.TableFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,24 +8,32 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreTest {
     @Test
@@ -87,11 +87,15 @@ class FullStoreTest {
             long capacity = objects.totalBytes();
 
             for (String name : names) {
-                assertThat(reader.ledger.table(name).describe(At.newest()).version()).isOne();
-                objects.create("other-" + name, ByteBuffer.allocate((int) Math.max(0, capacity - objects.totalBytes())));
+                assertThat(reader.ledger.table(name).describe(At.newest()).version())
+                        .isOne();
+                objects.create(
+                        "other-" + name, ByteBuffer.allocate((int) Math.max(0, capacity - objects.totalBytes())));
             }
 
-            assertThat(Ballast.isRoomSpare(objects)).as("the room for freeing the store is left").isTrue();
+            assertThat(Ballast.isRoomSpare(objects))
+                    .as("the room for freeing the store is left")
+                    .isTrue();
         }
     }
 
@@ -108,7 +112,8 @@ class FullStoreTest {
 
             assertRefused(ErrorCode.NOT_FOUND, reader::version);
 
-            assertThat(reader.ledger.table("renamed").describe(At.newest()).version()).isOne();
+            assertThat(reader.ledger.table("renamed").describe(At.newest()).version())
+                    .isOne();
         }
     }
 

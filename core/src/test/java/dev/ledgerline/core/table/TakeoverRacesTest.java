@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.log.SlotName;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,11 +9,11 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.Slot;
+import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.sequence.NotSequencerException;
@@ -184,7 +183,8 @@ class TakeoverRacesTest {
 
     @Test
     void norDoesAFenceThatLandsAfterTheRemoval() {
-        successor.pauseAt(Kind.CREATE.of("/fence"), () -> cluster.store.objects().delete(cluster.objects("")));
+        successor.pauseAt(
+                Kind.CREATE.of("/fence"), () -> cluster.store.objects().delete(cluster.objects("")));
 
         var unused = catchThrowable(() -> TableFixture.takeOver(successor.table()));
 
@@ -223,7 +223,10 @@ class TakeoverRacesTest {
     }
 
     private void loseLastFence() {
-        cluster.store.objects().delete(List.of(cluster.logFolder() + SlotName.ofFence(start.termOrdinal() + 1).objectName()));
+        cluster.store
+                .objects()
+                .delete(List.of(cluster.logFolder()
+                        + SlotName.ofFence(start.termOrdinal() + 1).objectName()));
     }
 
     @Test

@@ -1,7 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.catalog.Catalog;
-import dev.ledgerline.core.sequence.TableLog;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,11 +9,13 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.Sequencer;
+import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.StoreStep;
@@ -252,7 +252,8 @@ class TenuresTest {
 
         cluster.endLastTerm();
 
-        assertThat(sequencer.table().log().head().liveness().lasts(fenceOf(sequencer))).isFalse();
+        assertThat(sequencer.table().log().head().liveness().lasts(fenceOf(sequencer)))
+                .isFalse();
     }
 
     @Test

@@ -1,12 +1,12 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.api.KnownBug;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.sequence.TableLog;
@@ -108,7 +108,9 @@ class WitnessesTest {
     void thatHoldsThoughTheClocksOfAllWitnessesStoodStill() {
         long committed = cluster.startRemoteWithOwnClock("").commit(Model.Edit.add("unseen", 1));
 
-        assertThat(follower.version()).as("the version after the command's commit").isEqualTo(committed);
+        assertThat(follower.version())
+                .as("the version after the command's commit")
+                .isEqualTo(committed);
     }
 
     @Test

@@ -7,7 +7,6 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeInfo;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.TableChange;
@@ -283,7 +282,8 @@ class WrongClockTest {
             assertThat(table.describe(at).version()).isEqualTo(version);
             assertThat(table.describe(at).time()).isBefore(at.timestamp());
         }
-        assertThat(table.history(Long.MAX_VALUE, 9)).allMatch(commit -> commit.time().isBefore(start.plusSeconds(150)));
+        assertThat(table.history(Long.MAX_VALUE, 9))
+                .allMatch(commit -> commit.time().isBefore(start.plusSeconds(150)));
 
         cluster.clock.advance(MONTH);
         assertRefused(ErrorCode.BUSY, () -> table.describe(At.timestamp(start.plusSeconds(90))))

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.ledgerline.core.disk.SortedNames;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
 /** A faultless store on the heap, whose objects a test can damage. Wrap it in a {@link FaultyStore} for the rest. */

@@ -234,9 +234,10 @@ public final class Versions {
         if (!hadCome.test(0)) {
             throw LedgerlineException.notFound("The table did not exist at " + time + ".");
         } else if (!isYetToCome(log.require(head.createdSlot()).timeMillis())) {
-            throw LedgerlineException.busy(("As of %s, the table did not exist by the log's dates, but did by the store's."
-                            + " One of their clocks was wrong when it was created. Read by version.")
-                    .formatted(time));
+            throw LedgerlineException.busy(
+                    ("As of %s, the table did not exist by the log's dates, but did by the store's."
+                                    + " One of their clocks was wrong when it was created. Read by version.")
+                            .formatted(time));
         }
         return lastWhere(0, head.version(), 1, hadCome);
     }
@@ -248,7 +249,9 @@ public final class Versions {
 
     /** The date to show for version 0. Only one that is yet to come takes a request. */
     public long creationMillis(long slot, long loggedMillis) {
-        return isYetToCome(loggedMillis) ? dates.beforeOwnDate(log, slot, loggedMillis).orElse(loggedMillis) : loggedMillis;
+        return isYetToCome(loggedMillis)
+                ? dates.beforeOwnDate(log, slot, loggedMillis).orElse(loggedMillis)
+                : loggedMillis;
     }
 
     /** A fast clock dates its commit, and all that follow until that date, too late. The store tells when they really came. */
@@ -271,7 +274,9 @@ public final class Versions {
                     long latestMillis = millis + RetentionClock.AGREEMENT_MILLIS;
                     long found = newestAt(head, latestMillis);
                     return found < 0
-                            ? kept(head).firstSlot() <= head.createdSlot() && isYetToCome(log.require(head.createdSlot()).timeMillis())
+                            ? kept(head).firstSlot() <= head.createdSlot()
+                                    && isYetToCome(
+                                            log.require(head.createdSlot()).timeMillis())
                             : found < head.version() && cameBetween(head, found + 1, found, latestMillis);
                 })
                 .findAny();

@@ -336,7 +336,8 @@ public final class Committer {
 
         /** A new retention may be what frees a store that has no room for a checkpoint. */
         private boolean waitsForCheckpoints() {
-            return !(request.write() instanceof Write.Alter alter && alter.alteration().retention() != null);
+            return !(request.write() instanceof Write.Alter alter
+                    && alter.alteration().retention() != null);
         }
 
         @Override
