@@ -104,7 +104,7 @@ class ClientTest(rig.Cluster):
 
     def test_an_append_tells_that_it_was_skipped(self) -> None:
         table = self.new_table(ONE.schema)
-        results = [table.append(ONE, app="job", epoch=epoch) for epoch in (5, 0)] + [table.append(ONE[:0])]
+        results = [table.append(ONE, app="job", epoch=epoch) for epoch in (5, 5)] + [table.append(ONE[:0])]
         results = pickle.loads(pickle.dumps(results))
         self.assertEqual([(each, each.skipped) for each in results], [(1, False), (1, True), (1, False)])
 

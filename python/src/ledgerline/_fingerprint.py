@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 
 from ._conform import decoded, offsets_of
 from ._schema import is_bytes, is_list, is_text
+from .errors import SchemaError
 
 _BYTES = pa.large_binary()
 
@@ -42,7 +43,10 @@ def _spelled(values: pa.Array) -> pa.Array:
     else:
         # A unit's digits are left out where they are zeros.
         numbers = values.cast(pa.timestamp(kind.unit)) if pa.types.is_timestamp(kind) else values
-        content = numbers.cast(pa.large_string())
+        try:
+            content = numbers.cast(pa.large_string())
+        except pa.ArrowNotImplementedError:
+            raise SchemaError(f"The rows have the type {kind}, which no table has. Convert the column first.") from None
         if pa.types.is_timestamp(kind) or pa.types.is_decimal(kind):
             content = pc.replace_substring_regex(content, r"(\.\d*[1-9])0+$|\.0+$", r"\1")
         content = content.cast(_BYTES)
