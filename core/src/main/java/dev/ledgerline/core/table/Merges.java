@@ -16,7 +16,6 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
@@ -337,7 +336,7 @@ public final class Merges {
                 ? recovery.around(
                                 state,
                                 table::current,
-                                head -> Optional.ofNullable(MergeTracker.answerOf(table, head, merge)))
+                                head -> Optional.ofNullable(MergeTracker.answerOf(table, head, merge, stated)))
                         .orElse(null)
                 : null;
         if (version != null) {
@@ -372,14 +371,15 @@ public final class Merges {
         long version = commit(id, numbered);
         return LedgerlineException.afterWriting("The merge was answered with version " + version, () -> {
             TableState state = table.current();
-            KeySearch search = new KeySearch(storage, CommitRequest.keyOfMerge(parse(id)));
-            Receipt receipt = recovery.around(
-                            state, table::current, head -> Optional.ofNullable(search.findIn(head.layout())))
+            CommitResult result = recovery.around(
+                            state,
+                            table::current,
+                            head -> Optional.ofNullable(MergeTracker.resultOf(table, head, parse(id))))
                     .orElseThrow(() -> LedgerlineException.busy("its key has been forgotten."));
             if (state.merge(parse(id)).isPresent()) {
                 endSkipped(id);
             }
-            return receipt.answer();
+            return result;
         });
     }
 
@@ -411,13 +411,13 @@ public final class Merges {
         }
     }
 
-    /** The newest state, in which the merge is open or committed. */
+    /** The newest state, in which the merge is open, committed or skipped. */
     private TableState requireKnown(RunId merge) {
         return recovery.around(() -> requireKnown(table.current(), merge));
     }
 
     private TableState requireKnown(TableState state, RunId merge) {
-        if (state.merge(merge).isEmpty() && MergeTracker.versionOf(table, state, merge) == null) {
+        if (state.merge(merge).isEmpty() && MergeTracker.resultOf(table, state, merge) == null) {
             throw MergeTracker.notOpen(merge);
         }
         return state;
