@@ -218,6 +218,13 @@ final class S3Store implements Store {
     }
 
     @Override
+    public void deleteMarkersOf(String folder) {
+        if (keepsVersions()) {
+            deletions.delete(List.of(Names.checked(folder) + "/"));
+        }
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return deletions.hiddenAmong(possible(absent));
     }

@@ -155,6 +155,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public void deleteMarkersOf(String inner) {
+        parent.deleteMarkersOf(prefix + inner);
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return parent.hiddenAmong(absent.stream().map(name -> prefix + name).toList()).stream()
                 .map(name -> name.substring(prefix.length()))

@@ -116,6 +116,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public void deleteMarkersOf(String folder) {
+        inner.deleteMarkersOf(folder);
+    }
+
+    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return inner.hiddenAmong(absent);
     }

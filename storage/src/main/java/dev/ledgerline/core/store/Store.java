@@ -238,6 +238,9 @@ public interface Store {
         return List.of();
     }
 
+    /** In a versioned bucket, deletes the empty objects by which other programs mark this folder. Its files stay. */
+    default void deleteMarkersOf(String folder) {}
+
     /** The same store, with names relative to {@code folder}. Does no I/O. */
     default Store under(String folder) {
         return new FolderStore(this, Names.checked(folder));
