@@ -1,6 +1,6 @@
 # An append through Iceberg committed text that is not UTF-8
 
-Partly fixed. Breaks E23.
+Fixed. Breaks E23.
 
 **Found by** an independent model tester (`verification/finds/clients/28`).
 
@@ -10,8 +10,9 @@ Partly fixed. Breaks E23.
 
 **Fix.** `StoredText` reads the dictionaries and other pages of text, at any depth, and the append is refused with the file's and the column's name.
 
-**Still open.** Text goes unread after 256 MiB or 4,096 chunks of one append, since a bulk load would outlast its writer's patience. So do pages in Brotli, and pages beyond the memory budget: refusing those would stop sound appends.
+Text goes unread after 256 MiB or 4,096 chunks of one append, since a bulk load would outlast its writer's patience. So do pages in Brotli, and pages beyond the memory budget.
+Such appends passed in 0.5.0. They are now refused, unless the table says `iceberg.uncheckedText=true`.
 
-**Test.** `AppendedTextTest` in `test_pyiceberg.py`. Its case with Brotli is expected to fail.
+**Test.** `AppendedTextTest` in `test_pyiceberg.py`.
 
-**Cost.** One more request to the store for each column of text in each row group, and one for each 256 KiB.
+**Cost.** One more request to the store for each column of text in each row group, and one for each 256 KiB. Sound bulk loads and large streams need the property.

@@ -20,23 +20,31 @@ final class StoredText {
 
     private final AtomicLong bytesLeft = new AtomicLong(MOST_BYTES);
 
-    /** False also for pages that cannot be read here, which may well be sound. */
-    boolean isMalformedIn(Pages file, StoredChunk chunk) {
+    enum Finding {
+        SOUND,
+        MALFORMED,
+        BEYOND_THE_LIMIT,
+        UNREADABLE
+    }
+
+    Finding search(Pages file, StoredChunk chunk) {
         if (chunk.leaf().type() != Primitive.STRING || chunk.metadata().getType() != Type.BYTE_ARRAY) {
-            return false;
+            return Finding.SOUND;
         }
         if (bytesLeft.addAndGet(-Math.max(LEAST_CHUNK_BYTES, chunk.metadata().getTotal_compressed_size())) < 0) {
-            return false;
+            return Finding.BEYOND_THE_LIMIT;
         }
         try {
-            return !file.allMatch(chunk, Pages.OF_DICTIONARY, page -> isUtf8(page, chunk));
+            return file.allMatch(chunk, Pages.OF_DICTIONARY, page -> isUtf8(page, chunk))
+                    ? Finding.SOUND
+                    : Finding.MALFORMED;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.TOO_LARGE) {
-                return false;
+                return Finding.UNREADABLE;
             }
             throw e;
         } catch (IOException | RuntimeException unreadable) {
-            return false;
+            return Finding.UNREADABLE;
         }
     }
 
