@@ -153,6 +153,10 @@ class ChangesTest(WithWorker):
                 table = self.new_table(pa.table(events).select(columns).schema)
                 table.merge(frame, "id", newest_by="Stage", insert_if=clause)
                 self.assertEqual(rows_of(table), [(1, 3, "delivered")[: len(columns)]])
+        frames[0].to_parquet(file := self.folder / "events.parquet")
+        self.assertIn(
+            "ordered category", self.refusal("merge", table.name, f"--source={file}", "--on=id", "--newest-by=stage")
+        )
 
     def test_a_column_that_no_clause_names_is_not_taken_for_a_similar_one(self) -> None:
         with self.assertRaisesRegex(SchemaError, "no column '_n'"):

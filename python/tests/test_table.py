@@ -381,6 +381,27 @@ class TableTest(rig.Cluster):
             self.http("PATCH", table.name, {"changeColumns": {"rename": {old: new}}})
             self.assertRaisesRegex(ledgerline.BadRequestError, "files hold as 'kg'", table.scan().to_table)
 
+    def test_a_new_name_is_refused_in_a_struct_and_after_an_import_with_physical_names(self) -> None:
+        root = self.enterContext(tempfile.TemporaryDirectory())
+        mapped = {"name": "kg", "type": "long", "metadata": {"delta.columnMapping.physicalName": "col-1"}}
+        self.http("PUT", "mapped", {"schema": [{"name": "id", "type": "long"}, mapped], "root": root})
+        imported, nested = self.client.table("mapped"), self.new_table(pa.table({"box": [{"w": 1, "kg": 1}]}).schema)
+        # Its `net` was dropped before the import.
+        self.register(imported, pa.table({"id": [1], "net": [5]}), {"path": "old.parquet", "root": root})
+        for table, name, row in (
+            (imported, "kg", {"id": 2, "net": 7}),
+            (nested, "box.kg", {"box": {"w": 2, "net": 7}}),
+        ):
+            self.command("alter", table.name, "--rename-column", f"{name}:net")
+            self.assertNotIn("5", self.command("query", f"FROM {table.name}", "--format=csv"))
+            self.assertNotIn("5", str(table.scan().to_table().to_pylist()))
+            file = self.location(table) / "own.parquet"
+            pq.write_table(pa.Table.from_pylist([row]), file)
+            add = {"add": {"path": file.name, "size": file.stat().st_size}}
+            self.http("POST", f"{table.name}/commits?schemaVersion={table.version()}", add)
+            self.assertRaisesRegex(ledgerline.BadRequestError, "files hold as", table.scan().to_table)
+            self.assertIn("files hold as", self.refusal("query", f"FROM {table.name}"))
+
     def test_a_column_that_a_file_had_before_the_table_reads_alike_with_and_without_filters(self) -> None:
         table = self.new_table(pa.schema([("id", pa.int64()), ("box", pa.struct([("w", pa.int64())]))]))
         table.append(pa.table({"id": [0]}))

@@ -34,7 +34,7 @@ class Projection:
         self.held = [column for column in columns if column.name.lower() not in partitions]
         self.stored_names = [column.physical_name.lower() for column in self.held]
         self.of_partitions = [(at, field) for at, field in enumerate(self.schema) if field.name.lower() in partitions]
-        self.renamed = [column for column in self.held if column.unstored_names]
+        self.renamed = list(_renamed_among(self.held, ()))
         self._held_schema = arrow_schema(self.held)
         self.is_flat = not any(column.children for column in self.held)
 
@@ -47,6 +47,15 @@ class Projection:
     @functools.cached_property
     def _keeps_names(self) -> bool:
         return all(column.name == column.physical_name for column in self.held)
+
+
+def _renamed_among(columns: Sequence[Column], parent: tuple[str, ...]) -> Iterator[tuple[tuple[str, ...], Column]]:
+    """Each with the stored path of its struct."""
+    for column in columns:
+        if column.unstored_names:
+            yield parent, column
+        if column.kind == "struct":
+            yield from _renamed_among(column.children, (*parent, column.physical_name.lower()))
 
 
 class OpenDataFile:
@@ -142,8 +151,8 @@ class OpenDataFile:
 
     def _require_stored_names(self, projection: Projection) -> None:
         """The values of a writer that went by a renamed column's new name would be read as null."""
-        names = self._layout.leaves.keys()
-        for column in projection.renamed:
+        for parent, column in projection.renamed:
+            names = set() if column.came_with_mapping and self.entry.root else self._layout.names_in(parent)
             if (shown := column.unstored_names & names) and column.physical_name.lower() not in names:
                 raise SchemaError(f"It has '{min(shown)}', which the table's files hold as '{column.physical_name}'.")
 

@@ -28,6 +28,9 @@ class Layout:
         for leaf, path in enumerate(self._paths):
             self.leaves.setdefault(path[0], []).append(leaf)
 
+    def names_in(self, group: tuple[str, ...]) -> set[str]:
+        return {path[len(group)] for path in self._paths if len(path) > len(group) and path[: len(group)] == group}
+
     def has_int96(self, leaves: Iterable[int]) -> bool:
         return any(self._schema.column(leaf).physical_type == "INT96" for leaf in leaves)
 

@@ -150,7 +150,14 @@ final class FooterParser {
                         && leaves.stream().noneMatch(leaf -> leaf.path.get(0).equals(index)))
                 .orElse(null);
         return new ParquetFile.Layout(
-                schema, origin, doubtsNulls, Meaning.notedIn(metadata), unknownAnnotations, obstacle, unstoredIndex);
+                schema,
+                origin,
+                doubtsNulls,
+                Meaning.notedIn(metadata),
+                unknownAnnotations,
+                obstacle,
+                unstoredIndex,
+                ArrowSchema.orderedCategories(metadata.getOrDefault(ArrowSchema.KEY, "")));
     }
 
     String createdBy() {

@@ -59,7 +59,7 @@ public final class Hazards {
             int position = i;
             Field column = table.schema().get(position);
             boolean isPartition = table.partitionBy().contains(column.name());
-            changed.misnaming(file, column.physicalName())
+            changed.misnaming(null, file, column.physicalName())
                     .ifPresent(problem -> found.add(new Hazard(position, isPartition, Cause.SPELLING, problem)));
             inspect(file, origin, column, (cause, problem) -> {
                 // Under another spelling, a partition column merely counts as absent.

@@ -32,6 +32,7 @@ public record ParquetFile(Path path, String name, Layout layout, long rows) {
      * @param unknownAnnotations the elements from which an annotation was taken that is newer than this reader
      * @param obstacle says which column DuckDB cannot decode, if there is one
      * @param unstoredIndex the name of a pandas index that is in no column, if there is one
+     * @param orderedCategories the columns whose writer has an order of its own for their values
      */
     public record Layout(
             List<SchemaElement> schema,
@@ -40,7 +41,8 @@ public record ParquetFile(Path path, String name, Layout layout, long rows) {
             Map<String, List<Meaning>> meanings,
             Set<SchemaElement> unknownAnnotations,
             @Nullable String obstacle,
-            @Nullable String unstoredIndex) {
+            @Nullable String unstoredIndex,
+            Set<String> orderedCategories) {
         /** For a user's file, which would lose the values of such an index in a table. */
         public void requireIndexStored(String name) {
             if (unstoredIndex != null) {
