@@ -11,6 +11,8 @@ Fixed. Listed as teams/13.
 **Fix.** That helper is gone. Every change of rows and every packing fetches its files through `TableFolder.fetchToRewrite`, which refuses a file whose real path leaves the table's folder or root.
 The commands do too, so that a change has one outcome whoever carries it out. Filling keys reads through the store, which follows no link.
 
+A model tester of the fix found that it also refused an imported file whose original lay behind a link, although its spare is what is read. Only the file that is read is checked now (`SparesTest`).
+
 **What remains.** A link that is put in place between that check and the read is stopped only by the engine's confinement, which packing lacks.
 
 **Test.** `OptimizeTest.aFileBehindALinkOutOfTheFolderIsNotPacked`, and Python's `test_a_worker_follows_no_link_out_of_the_tables_folder`. The latter replaces a test that asked for the link to be followed.

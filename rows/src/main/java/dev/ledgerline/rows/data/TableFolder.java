@@ -147,12 +147,7 @@ public final class TableFolder {
      * read whatever this process may.
      */
     public List<LocalFile> fetchToRewrite(List<DataFile> files, Scratch scratch) {
-        for (DataFile file : files) {
-            requireNoLinkOut(folderOf(file), file);
-            if (file.root() != null) {
-                requireNoLinkOut(SpareRoot.of(file.root(), location), file);
-            }
-        }
+        files.forEach(file -> requireNoLinkOut(isRemote(file) ? folderOf(file) : folderToRead(file), file));
         return fetch(files, scratch);
     }
 
@@ -169,7 +164,7 @@ public final class TableFolder {
                         + ", so it is not rewritten. Put the real file or folder there, or a bind mount.");
             }
         } catch (NoSuchFileException leftToTheReader) {
-            // The original or its spare may do alone.
+            // It names the missing file, or turns to the spare.
         } catch (IOException e) {
             throw StoreException.failed("read", path.toString(), e);
         }
@@ -201,8 +196,11 @@ public final class TableFolder {
         if (isRemote(file)) {
             return new LocalFile(file, scratch.newPath(), file.location(location));
         }
-        String folder = SpareFolder.toRead(file.root(), location, file.path(), file.size(), this::storeAt);
-        return new LocalFile(file, Path.of(folder, file.path()), file.location(location));
+        return new LocalFile(file, Path.of(folderToRead(file), file.path()), file.location(location));
+    }
+
+    private String folderToRead(DataFile file) {
+        return SpareFolder.toRead(file.root(), location, file.path(), file.size(), this::storeAt);
     }
 
     String locationOf(DataFile file) {
@@ -236,7 +234,7 @@ public final class TableFolder {
         try {
             return reader.apply(folderOf(entry));
         } catch (LedgerlineException failure) {
-            String other = SpareFolder.toRead(entry.root(), location, entry.path(), entry.size(), this::storeAt);
+            String other = folderToRead(entry);
             if (other.equals(folderOf(entry))) {
                 throw failure;
             }

@@ -2,6 +2,7 @@ package dev.ledgerline.rows.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.client.DataFile;
@@ -9,10 +10,13 @@ import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.s3.S3Server;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +45,25 @@ class SparesTest {
             assertThat(before.path()).hasContent("rows");
             assertThat(after.path()).hasContent("rows");
             assertThat(files.storedSize(planned)).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void aLinkInTheSourceStopsNoRewriteOfAFileThatHasItsSpare(@TempDir Path folder) throws IOException {
+        Store directory = Stores.open(folder.toString());
+        Path source = Files.createDirectory(folder.resolve("source"));
+        Files.createSymbolicLink(source.resolve("a"), Files.writeString(folder.resolve("elsewhere"), "else"));
+        Store spares = directory.under("t").under(SpareRoot.folderFor(source.toString()));
+        spares.put("a", ByteBuffer.wrap("rows".getBytes(UTF_8)));
+        List<DataFile> planned = List.of(new DataFile("a", 4, 0, Map.of(), null, true, source.toString()));
+        TableFolder files = new TableFolder(directory.under("t").location());
+
+        try (Engine engine = Engine.open()) {
+            assertThat(files.fetchToRewrite(planned, engine.scratch()).get(0).path())
+                    .hasContent("rows");
+            spares.delete(List.of("a"));
+            assertThatThrownBy(() -> files.fetchToRewrite(planned, engine.scratch()))
+                    .hasMessageContaining("symbolic link");
         }
     }
 }
