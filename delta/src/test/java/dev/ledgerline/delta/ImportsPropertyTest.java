@@ -110,6 +110,21 @@ class ImportsPropertyTest {
     }
 
     @Test
+    void aFirstImportWhoseTableAnotherHasReplacedIsToldSo() {
+        store = placeFor("store", true);
+        ChangingFolder lake = new ChangingFolder(placeFor("lake", true), folder.resolve("scratch"));
+        source = lake;
+
+        runDisturbed(AFTER_A_COPY, () -> {
+            lake.write("p=1/today.parquet", true, false);
+            importUndisturbed(true);
+        });
+
+        assertThat(story).last().asString().contains("dropped meanwhile");
+        requireVersionsUnchanged();
+    }
+
+    @Test
     void aKilledImportsCopyIsNotUsedOnceItsNewColumnIsRenamed() {
         store = placeFor("store", false);
         ChangingIceberg table = new ChangingIceberg(folder.resolve("lake"));

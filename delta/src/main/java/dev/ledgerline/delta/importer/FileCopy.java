@@ -3,6 +3,7 @@ package dev.ledgerline.delta.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.Json;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.Leaf;
@@ -11,7 +12,6 @@ import dev.ledgerline.core.backup.Copier;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
 import dev.ledgerline.delta.importer.FileSource.File;
 import dev.ledgerline.delta.importer.Survey.Found;
@@ -185,11 +185,11 @@ final class FileCopy {
         return describe(found);
     }
 
-    /** Null if another import has stored it first. */
+    /** Null if another import has stored it first, and may then have deleted the halfway copy. */
     private <T> @Nullable T unlessTaken(String name, Supplier<T> store) {
         try {
             return store.get();
-        } catch (StoreException failure) {
+        } catch (LedgerlineException failure) {
             if (folder.size(name) < 0) {
                 throw failure;
             }

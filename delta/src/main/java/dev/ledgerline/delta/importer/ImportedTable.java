@@ -3,6 +3,7 @@ package dev.ledgerline.delta.importer;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
@@ -58,6 +59,14 @@ public final class ImportedTable {
             try {
                 drop(empty, source);
             } catch (LedgerlineException kept) {
+                if (kept.code() == ErrorCode.NOT_FOUND) {
+                    // Its copies went with it, which this import may have taken for damage.
+                    throw new LedgerlineException(
+                            ErrorCode.CONFLICT,
+                            "The table '" + empty.name() + "' was dropped meanwhile, perhaps by another import that"
+                                    + " found other columns. This one imported nothing.",
+                            failure);
+                }
                 failure.addSuppressed(kept);
             }
             throw failure;
