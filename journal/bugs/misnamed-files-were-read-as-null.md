@@ -1,6 +1,6 @@
 # Files with a column's new name were read as null, or hidden by keys
 
-Fixed.
+Partly fixed.
 
 **Found by** a model tester.
 
@@ -10,8 +10,8 @@ Fixed.
 
 **Fix.** Names are checked at any depth of structs, and by `FileKeys` too. In a mapped table, fields that were renamed here are checked in every file that does not lie under its root or among its spares.
 
-A mapped table without a root is not checked, since nothing tells its earlier files from later ones. Nor are a mapped table's files when Iceberg's readers open them.
+**Still open.** A mapped table without a root is not checked, since nothing tells its earlier files from later ones. Nor are a mapped table's files when Iceberg's readers open them.
 
-**Test.** `test_a_new_name_is_refused_in_a_struct_and_after_an_import_with_physical_names`, and `ChangedColumnsTest.aMisnamedKeyColumnGetsNoEmptySetOfKeys`.
+**Test.** `test_a_new_name_is_refused_in_a_struct_and_after_an_import_with_physical_names`, and `ChangedColumnsTest.aMisnamedKeyColumnGetsNoEmptySetOfKeys`. `test_a_new_name_is_refused_in_a_table_that_was_created_with_physical_names` is expected to fail.
 
 **Cost.** None for tables without a rename.

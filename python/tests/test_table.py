@@ -402,6 +402,17 @@ class TableTest(rig.Cluster):
             self.assertRaisesRegex(ledgerline.BadRequestError, "files hold as", table.scan().to_table)
             self.assertIn("files hold as", self.refusal("query", f"FROM {table.name}"))
 
+    def test_a_new_name_is_refused_in_a_table_that_was_created_with_physical_names(self) -> None:
+        """Expected to fail: journal/bugs/misnamed-files-were-read-as-null.md."""
+        table = self.new_table([{"name": "kg", "type": "long", "metadata": {"delta.columnMapping.physicalName": "c"}}])
+        self.http("PATCH", table.name, {"changeColumns": {"rename": {"kg": "net"}}})
+        file = self.location(table) / "own.parquet"
+        pq.write_table(pa.table({"net": [7]}), file)
+        self.http("POST", f"{table.name}/commits", {"add": {"path": file.name, "size": file.stat().st_size}})
+        with self.assertRaises(AssertionError, msg="The known bug no longer shows. Remove it from the known issues."):
+            self.assertRaises(ledgerline.BadRequestError, table.scan().to_table)
+        self.skipTest("Failed as expected, for the known bug misnamed-files-were-read-as-null")
+
     def test_a_column_that_a_file_had_before_the_table_reads_alike_with_and_without_filters(self) -> None:
         table = self.new_table(pa.schema([("id", pa.int64()), ("box", pa.struct([("w", pa.int64())]))]))
         table.append(pa.table({"id": [0]}))
