@@ -30,6 +30,10 @@ Reading every footer each time would be simpler, but the last import runs while 
 
 Each copy states its `crc32c`. One that passes through the import is summed on its way, and one that S3 made, or that was found, is read once.
 
+## What a copy must not lose
+
+Readers refuse a file that has a column under its new name, unless it was imported with column mapping and may hold a dropped column so. They told that by the `root`, which a copy lacks, and now by its name too.
+
 ## Cost
 
 Counted, not timed. Within S3, a folder's file takes four requests instead of two, of which one reads it whole. In a directory, a folder takes its size again.

@@ -388,6 +388,8 @@ class TableTest(rig.Cluster):
         imported, nested = self.client.table("mapped"), self.new_table(pa.table({"box": [{"w": 1, "kg": 1}]}).schema)
         # Its `net` was dropped before the import.
         self.register(imported, pa.table({"id": [1], "net": [5]}), {"path": "old.parquet", "root": root})
+        copy = "old.30e8d4b6-c3d9-3a64-9813-973a8449f445.parquet"
+        self.register(imported, pa.table({"id": [3], "net": [5]}), {"path": copy})
         for table, name, row in (
             (imported, "kg", {"id": 2, "net": 7}),
             (nested, "box.kg", {"box": {"w": 2, "net": 7}}),

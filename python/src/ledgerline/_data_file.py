@@ -1,6 +1,7 @@
 """Reads row groups of a data file as rows of its table."""
 
 import functools
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
@@ -19,6 +20,7 @@ from ._vectors import deleted_mask
 from .errors import BadRequestError, CorruptError, SchemaError
 from .records import DataFile
 
+_IMPORTED_COPY = re.compile(r"\.[0-9a-f]{8}-[0-9a-f]{4}-3[-0-9a-f]{21}\.parquet$")
 _REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/input-files.md says."
 _SPARSE = 8
 _FEWEST_CODED_ROWS = 4096
@@ -152,7 +154,8 @@ class OpenDataFile:
     def _require_stored_names(self, projection: Projection) -> None:
         """The values of a writer that went by a renamed column's new name would be read as null."""
         for parent, column in projection.renamed:
-            names = set() if column.came_with_mapping and self.entry.root else self._layout.names_in(parent)
+            is_imported = self.entry.root or _IMPORTED_COPY.search(self.entry.path)
+            names = set() if column.came_with_mapping and is_imported else self._layout.names_in(parent)
             if (shown := column.unstored_names & names) and column.physical_name.lower() not in names:
                 raise SchemaError(f"It has '{min(shown)}', which the table's files hold as '{column.physical_name}'.")
 

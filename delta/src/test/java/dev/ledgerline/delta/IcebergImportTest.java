@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -18,6 +19,9 @@ import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.delta.iceberg.IcebergSnapshot;
 import dev.ledgerline.delta.importer.FileImport;
+import dev.ledgerline.parquet.ChangedColumns;
+import dev.ledgerline.parquet.StoredFooter;
+import dev.ledgerline.parquet.StoredSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,6 +170,28 @@ class IcebergImportTest {
 
         importAndCompare();
         assertThat(workspace.describe().partitionBy()).containsExactly("a");
+    }
+
+    @Test
+    void aCopysDroppedColumnIsNotTakenForAWritersSlipOnceAnotherGetsItsName() {
+        sql(
+                "CREATE TABLE $T USING iceberg TBLPROPERTIES (" + MERGE_ON_READ
+                        + ") AS SELECT id, 5 AS net FROM range(0, 2, 1, 1)",
+                "DELETE FROM $T WHERE id = 1",
+                "ALTER TABLE $T DROP COLUMN net",
+                "ALTER TABLE $T ADD COLUMN kg INT");
+        assertThat(importAndCompare().copies()).isOne();
+
+        workspace.withLedger(
+                ledger -> ledger.table(Workspace.TABLE).alter(TableChange.of(ColumnChanges.renaming("kg", "net"))));
+
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":0,\"net\":null}");
+        Path copy = workspace.tableFolder().resolve(workspace.files().firstKey());
+        StoredSchema stored = StoredFooter.of(copy, copy.toString()).columns().orElseThrow();
+        ChangedColumns changed = ChangedColumns.of(workspace.describe().definition());
+        changed.requireNoMisnaming(copy.toString(), stored, "kg");
+        assertThatThrownBy(() -> changed.requireNoMisnaming("own.parquet", stored, "kg"))
+                .hasMessageContaining("files hold as 'kg'");
     }
 
     @Test

@@ -170,10 +170,12 @@ public record ChangedColumns(
                 .findFirst();
     }
 
-    /** Such a file's location has its root in it, as does that of its spare. */
+    /** Such a file's location has its root in it, as does that of its spare, unless it is the table's own copy. */
     private boolean mayBeImported(@Nullable String location) {
         return importedRoot != null
-                && (location == null || location.contains(importedRoot.replaceFirst("^\\w+:/", "") + "/"));
+                && (location == null
+                        || ImportedCopies.isOne(location)
+                        || location.contains(importedRoot.replaceFirst("^\\w+:/", "") + "/"));
     }
 
     private static boolean has(StoredSchema file, List<String> path) {
