@@ -8,13 +8,14 @@ Fixed. Listed as teams/13.
 
 **Cause.** The worker's engine was confined to the table's folder, but a helper copied the targets of links in for it. Packing was not confined at all.
 
-**Fix.** That helper is gone. Every change of rows and every packing fetches its files through `TableFolder.fetchToRewrite`, which refuses a file whose real path leaves the table's folder or root.
-The commands do too, so that a change has one outcome whoever carries it out. Filling keys reads through the store, which follows no link.
+**Fix.** That helper is gone. Every change of rows and every packing reads copies that the store makes. A directory's store opens each step of the path through the folder above it, and follows no link.
+The commands do so too, so that a change has one outcome whoever carries it out.
 
-A model tester of the fix found that it also refused an imported file whose original lay behind a link, although its spare is what is read. Only the file that is read is checked now (`SparesTest`).
+**The first fix failed.** It checked each file's real path, and let the engine open the path later. A model tester swapped a link in and out, and packing took another team's row in five tables of eight.
+It also refused an imported file whose original lay behind a link, although its spare is what is read.
 
-**What remains.** A link that is put in place between that check and the read is stopped only by the engine's confinement, which packing lacks.
+**What remains.** Filling keys reads ranges through the store, which checks for links just after it opens a file. A link that goes within that moment could give it another file's key hashes, and no rows. This is by reading.
 
-**Test.** `OptimizeTest.aFileBehindALinkOutOfTheFolderIsNotPacked`, and Python's `test_a_worker_follows_no_link_out_of_the_tables_folder`. The latter replaces a test that asked for the link to be followed.
+**Test.** `SparesTest.noLinkIsFollowedThoughItComesAndGoes`, `OptimizeTest.aFileBehindALinkOutOfTheFolderIsNotPacked`, and Python's `test_a_worker_follows_no_link`. The last replaces a test that asked for the link to be followed.
 
-**Cost.** A table whose partitions are links to other disks can be read, but not changed by rows until they are bind mounts. Vacuum and backups already refused such links.
+**Cost.** On a directory, changes of rows and packing now copy each batch of files to the temporary folder, as on S3. A table whose partitions are links to other disks can be read, but not changed by rows until they are bind mounts. Vacuum and backups already refused such links.

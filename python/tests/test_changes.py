@@ -220,7 +220,7 @@ class ChangesTest(WithWorker):
         self.command("restore", table.name, "--version", "1")
         self.assertTrue(calls[2](EVERY_TYPE, 2).skipped)
 
-    def test_a_worker_follows_no_link_out_of_the_tables_folder(self) -> None:
+    def test_a_worker_follows_no_link(self) -> None:
         table = self.filled()
         file = self.location(table) / table.files("id = 1")[0].path
         outside = file.rename(self.folder / file.name)
@@ -228,7 +228,11 @@ class ChangesTest(WithWorker):
         self.assertRaisesRegex(BadRequestError, "symbolic link", table.delete, "id = 1")
 
         file.unlink()
-        file.symlink_to(outside.rename(file.with_name("moved")))
+        inside = outside.rename(file.with_name("moved"))
+        file.symlink_to(inside)
+        self.assertRaisesRegex(BadRequestError, "symbolic link", table.delete, "id = 1")
+
+        inside.replace(file)
         self.assertEqual((table.delete("id = 1"), rows_of(table)), (Changed(2, deleted=1), list(self.FIRST[1:])))
 
     def test_a_statement_is_refused_a_field_that_it_would_ignore_or_lacks(self) -> None:

@@ -45,6 +45,7 @@ public final class StoredKeys implements KeyReader {
     }
 
     private Store storeAt(String folder) {
-        return folders.computeIfAbsent(folder, place -> Stores.scheduled(Stores.open(place), resources));
+        return folders.computeIfAbsent(
+                folder, place -> Stores.scheduled(SpareFolder.storeAt(place, location, Stores::open), resources));
     }
 }

@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,31 +144,38 @@ public final class TableFolder {
     }
 
     /**
-     * As {@link #fetch}, for rows that go into the table's new files. Whoever can make a link in its folder could otherwise
-     * read whatever this process may.
+     * As {@link #fetch}, for rows that go into the table's new files. The store copies every file, since it follows no link.
+     * Whoever can make one in the table's folder could otherwise read whatever this process may.
      */
-    public List<LocalFile> fetchToRewrite(List<DataFile> files, Scratch scratch) {
-        files.forEach(file -> requireNoLinkOut(isRemote(file) ? folderOf(file) : folderToRead(file), file));
-        return fetch(files, scratch);
+    public List<LocalFile> copyToRewrite(List<DataFile> files, Scratch scratch) {
+        requireRoom(files.stream(), scratch);
+        List<LocalFile> copies = files.stream()
+                .map(file -> new LocalFile(file, scratch.newPath(), locationOf(file)))
+                .toList();
+        inParallel(copies, this::copyThroughStore);
+        copies.parallelStream().forEach(TableFolder::requireWhole);
+        return copies;
     }
 
-    private void requireNoLinkOut(String folder, DataFile file) {
-        if (isRemote(folder)) {
-            return;
-        }
-        Path path = Path.of(folder, file.path());
-        // Spares lie in the table's folder, where their own folder could be a link.
-        Path bounds = Path.of(folder.startsWith(location + "/") ? location : folder);
+    private void copyThroughStore(LocalFile copy) {
+        DataFile entry = copy.entry();
+        Function<String, Boolean> copyFrom = folder -> {
+            storeAt(folder).getFile(entry.path(), entry.size(), copy.path());
+            return true;
+        };
         try {
-            if (!path.toRealPath().startsWith(bounds.toRealPath())) {
-                throw LedgerlineException.badRequest(path + " lies behind a symbolic link that leaves " + bounds
-                        + ", so it is not rewritten. Put the real file or folder there, or a bind mount.");
-            }
-        } catch (NoSuchFileException leftToTheReader) {
-            // It names the missing file, or turns to the spare.
-        } catch (IOException e) {
-            throw StoreException.failed("read", path.toString(), e);
+            var unused = isRemote(entry) ? inFolderOrSpare(entry, copyFrom) : copyFrom.apply(folderToRead(entry));
+        } catch (LedgerlineException e) {
+            // A link is the table's fault, and no want of rights that another worker might have.
+            throw e.code() == ErrorCode.FORBIDDEN && !isRemote(folderOf(entry))
+                    ? new LedgerlineException(ErrorCode.BAD_REQUEST, e.detail(), e)
+                    : e;
         }
+    }
+
+    /** Frees the space of what {@link #copyToRewrite} has made. */
+    public static void deleteCopies(List<LocalFile> copies) {
+        copies.forEach(copy -> TemporaryFolders.delete(copy.path()));
     }
 
     static void requireWhole(LocalFile file) {
@@ -177,18 +185,21 @@ public final class TableFolder {
 
     /** For a caller that tests the files' checksums itself. */
     public List<LocalFile> fetchUnchecked(List<DataFile> files, Scratch scratch) {
-        long remoteBytes =
-                files.stream().filter(this::isRemote).mapToLong(DataFile::size).sum();
-        if (remoteBytes > scratch.usableBytes()) {
-            throw LedgerlineException.tooLarge(
-                    ("The files to read take %,d bytes, and the temporary folder has room for"
-                                    + " %,d. Narrow the condition, or read the table with Spark.")
-                            .formatted(remoteBytes, scratch.usableBytes()));
-        }
+        requireRoom(files.stream().filter(this::isRemote), scratch);
         List<LocalFile> local =
                 files.stream().map(file -> placeOf(file, scratch)).toList();
         inParallel(local.stream().filter(file -> isRemote(file.entry())).toList(), this::copy);
         return local;
+    }
+
+    private static void requireRoom(Stream<DataFile> files, Scratch scratch) {
+        long bytes = files.mapToLong(DataFile::size).sum();
+        if (bytes > scratch.usableBytes()) {
+            throw LedgerlineException.tooLarge(
+                    ("The files to read take %,d bytes, and the temporary folder has room for"
+                                    + " %,d. Narrow the condition, or read the table with Spark.")
+                            .formatted(bytes, scratch.usableBytes()));
+        }
     }
 
     /** Where a file lies, or where a remote one is to be {@linkplain #copy copied}. */
@@ -299,7 +310,7 @@ public final class TableFolder {
     }
 
     private Store storeAt(String folder) {
-        Store plain = folder.equals(location) ? store : shared(folder);
+        Store plain = SpareFolder.storeAt(folder, location, place -> place.equals(location) ? store : shared(place));
         return upkeep == null ? plain : Stores.scheduled(plain, upkeep);
     }
 

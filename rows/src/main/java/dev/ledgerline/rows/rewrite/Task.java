@@ -189,7 +189,7 @@ public final class Task {
     private Path sourceOf(Work.WithSource work, Own own) {
         Path source = own.source() != null
                 ? own.source()
-                : folder.fetchToRewrite(List.of(DataFile.of(work.source(), 0)), engine.scratch())
+                : folder.copyToRewrite(List.of(DataFile.of(work.source(), 0)), engine.scratch())
                         .get(0)
                         .path();
         engine.expect(1, source.toFile().length());
@@ -348,9 +348,9 @@ public final class Task {
         files.sort(FileScan.ARRIVAL);
         engine.expect(files.size(), files.stream().mapToLong(DataFile::size).sum());
         for (List<DataFile> some : TableFolder.batches(files)) {
-            List<LocalFile> batch = folder.fetchToRewrite(some, engine.scratch());
+            List<LocalFile> batch = folder.copyToRewrite(some, engine.scratch());
             action.accept(batch);
-            folder.release(batch);
+            TableFolder.deleteCopies(batch);
         }
     }
 
