@@ -1,6 +1,6 @@
 # An append through Iceberg committed text that is not UTF-8
 
-Fixed. Breaks E23.
+Partly fixed. Breaks E23.
 
 **Found by** an independent model tester (`verification/finds/clients/28`).
 
@@ -10,9 +10,11 @@ Fixed. Breaks E23.
 
 **Fix.** `StoredText` reads the dictionaries and other pages of text, at any depth, and the append is refused with the file's and the column's name.
 
-Text goes unread after 256 MiB or 4,096 chunks of one append, since a bulk load would outlast its writer's patience. So do pages in Brotli, and pages beyond the memory budget.
-Such appends passed in 0.5.0. They are now refused, unless the table says `iceberg.uncheckedText=true`.
+**Still open.** Text goes unread after 256 MiB or 4,096 chunks of one append, since a bulk load would outlast its writer's patience. So do pages in Brotli, and pages beyond the memory budget: refusing those would stop sound appends.
 
-**Test.** `AppendedTextTest` in `test_pyiceberg.py`.
+**Test.** `AppendedTextTest` in `test_pyiceberg.py`. Its case with Brotli is expected to fail.
 
-**Cost.** One more request to the store for each column of text in each row group, and one for each 256 KiB. Sound bulk loads and large streams need the property.
+**Cost.** One more request to the store for each column of text in each row group, and one for each 256 KiB.
+
+**Tried and undone.** Appends whose text cannot be checked were refused, unless a property allowed them. That also stopped every sound commit with over 256 MiB or 4,096 chunks of text, which Flink and Kafka Connect then send for ever.
+That is worse than this bug, which fails loudly. The check has to take commits of any size instead.

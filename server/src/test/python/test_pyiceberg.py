@@ -538,10 +538,10 @@ class SmallIntegersTest(unittest.TestCase):
 
 
 class AppendedTextTest(unittest.TestCase):
-    def append(self, length: int, unchecked: str = "false", **options: Any) -> Table:
+    def append(self, length: int, **options: Any) -> Table:
         """Text at the end of a list, cut after so many bytes. With options for pyarrow, it comes by add_files."""
         table = Fixture({"ports": {"type": "array", "elementType": "string", "containsNull": True}}, [])
-        call("PATCH", table.name, {"properties": {"iceberg.appends": "true", "iceberg.uncheckedText": unchecked}})
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
         ports = pa.array(["Köln".encode(), None, b"", "Köln".encode(), "Köln".encode()[:length]]).view(pa.string())
         rows = pa.table({"ports": pa.ListArray.from_arrays([0, 2, 2, 5], ports)})
         if options:
@@ -557,9 +557,9 @@ class AppendedTextTest(unittest.TestCase):
             self.assertRaisesRegex(BadRequestError, "not UTF-8 in the column 'ports'", self.append, 2, **options)
             self.assertEqual(self.append(3, **options).scan().count(), 3)
 
-    def test_text_that_cannot_be_checked_is_refused_unless_the_table_allows_it(self) -> None:
-        self.assertRaisesRegex(BadRequestError, "cannot be checked for UTF-8", self.append, 2, compression="brotli")
-        self.assertEqual(self.append(3, unchecked="true", compression="brotli").scan().count(), 3)
+    @known_bug("iceberg-appended-text-that-is-not-utf8", AssertionError, "BadRequestError not raised")
+    def test_and_in_every_compression(self) -> None:
+        self.assertRaisesRegex(BadRequestError, "not UTF-8", self.append, 2, compression="brotli")
 
 
 class PyIcebergTest(unittest.TestCase):

@@ -4,7 +4,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.action.Rounding;
 import dev.ledgerline.core.action.ValueCodec;
 import dev.ledgerline.core.run.codec.Vector;
@@ -100,20 +99,8 @@ public final class Conformance {
     }
 
     private void requireUtf8(Pages file, StoredChunk chunk) {
-        StoredText.Finding finding = text.search(file, chunk);
-        if (finding == StoredText.Finding.MALFORMED) {
+        if (text.isMalformedIn(file, chunk)) {
             throw refusal(file, "holds text that is not UTF-8 in the column '" + chunk.column() + "'");
-        }
-        if (finding != StoredText.Finding.SOUND
-                && !Boolean.parseBoolean(table.properties().get(TableProperties.ICEBERG_UNCHECKED_TEXT))) {
-            String cause = finding == StoredText.Finding.UNREADABLE
-                    ? "its pages are in Brotli, very large or damaged"
-                    : "the append has over 256 MiB or 4,096 column chunks of text";
-            throw refusal(
-                    file,
-                    ("has text in the column '%s' that cannot be checked for UTF-8, since %s. If the writer's"
-                                    + " text is always sound, set the table's property %s=true")
-                            .formatted(chunk.column(), cause, TableProperties.ICEBERG_UNCHECKED_TEXT));
         }
     }
 

@@ -20,31 +20,23 @@ final class StoredText {
 
     private final AtomicLong bytesLeft = new AtomicLong(MOST_BYTES);
 
-    enum Finding {
-        SOUND,
-        MALFORMED,
-        BEYOND_THE_LIMIT,
-        UNREADABLE
-    }
-
-    Finding search(Pages file, StoredChunk chunk) {
+    /** False also for pages that cannot be read here, which may well be sound. */
+    boolean isMalformedIn(Pages file, StoredChunk chunk) {
         if (chunk.leaf().type() != Primitive.STRING || chunk.metadata().getType() != Type.BYTE_ARRAY) {
-            return Finding.SOUND;
+            return false;
         }
         if (bytesLeft.addAndGet(-Math.max(LEAST_CHUNK_BYTES, chunk.metadata().getTotal_compressed_size())) < 0) {
-            return Finding.BEYOND_THE_LIMIT;
+            return false;
         }
         try {
-            return file.allMatch(chunk, Pages.OF_DICTIONARY, page -> isUtf8(page, chunk))
-                    ? Finding.SOUND
-                    : Finding.MALFORMED;
+            return !file.allMatch(chunk, Pages.OF_DICTIONARY, page -> isUtf8(page, chunk));
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.TOO_LARGE) {
-                return Finding.UNREADABLE;
+                return false;
             }
             throw e;
         } catch (IOException | RuntimeException unreadable) {
-            return Finding.UNREADABLE;
+            return false;
         }
     }
 

@@ -24,9 +24,6 @@ public final class TableProperties {
     /** How far behind a load through Iceberg's real manifests may be, as an ISO 8601 period. Without it, none is. */
     public static final String ICEBERG_LAG = "iceberg.lag";
 
-    /** {@code true} lets an append through Iceberg pass although some of its text could not be checked for UTF-8. */
-    public static final String ICEBERG_UNCHECKED_TEXT = "iceberg.uncheckedText";
-
     /** {@code true} lets writers mark rows as deleted. Once set it stays, as {@code false}, since files may still have vectors. */
     public static final String DELETION_VECTORS = "deletionVectors";
 
@@ -41,7 +38,6 @@ public final class TableProperties {
             ISOLATION,
             ICEBERG_APPENDS,
             ICEBERG_LAG,
-            ICEBERG_UNCHECKED_TEXT,
             DELETION_VECTORS,
             REQUIRE_FILES,
             CharPadding.PROPERTY,
@@ -50,13 +46,8 @@ public final class TableProperties {
             UpkeepSettings.TARGET_FILE_SIZE);
 
     /** Earlier releases kept any text under these names, so only a new value is held to them. */
-    private static final Map<String, List<String>> CHOICES = Map.of(
-            ICEBERG_UNCHECKED_TEXT,
-            List.of("true", "false"),
-            REQUIRE_FILES,
-            List.of("true", "false"),
-            CharPadding.PROPERTY,
-            List.of(CharPadding.REMOVED));
+    private static final Map<String, List<String>> CHOICES =
+            Map.of(REQUIRE_FILES, List.of("true", "false"), CharPadding.PROPERTY, List.of(CharPadding.REMOVED));
 
     public static final int MAX_COUNT = 100;
     public static final int MAX_VALUE_LENGTH = 1024;
