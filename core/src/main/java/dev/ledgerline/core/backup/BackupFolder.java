@@ -1,5 +1,6 @@
 package dev.ledgerline.core.backup;
 
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
@@ -46,7 +47,7 @@ final class BackupFolder {
 
     /** What the first generation has, beside whatever else lies in the folder. */
     private static final Pattern OF_FIRST =
-            Pattern.compile("progress/\\d{12}|(mended/\\d+/)?runs/\\d+/\\d{12}-.+|data/[-0-9a-f]+/.+", Pattern.DOTALL);
+            Pattern.compile("progress/\\d{12}|(mended/\\d+/)?runs/\\d+/\\d{12}-[0-9a-f]{32}\\..+");
 
     private final Store store;
     private final long generation;
@@ -98,6 +99,33 @@ final class BackupFolder {
     }
 
     /**
+     * Before the first backup, refuses a folder in which {@link #dropEarlier} would take another program's files for copies. It
+     * then leaves an empty index, by which a later attempt knows what it finds for this one's.
+     */
+    void claim() {
+        if (backups().findAny().isPresent() || hasProgress()) {
+            return;
+        }
+        String taken = Stream.concat(
+                        new DataCopies(store).foldersToCome().stream(),
+                        laterGenerations().mapToObj(number -> GENERATIONS + number))
+                .filter(folder -> !store.list(folder + "/", "", 1).isEmpty())
+                .findFirst()
+                .orElse(null);
+        // Another first backup leaves its index before its first copy.
+        if (taken != null && !hasProgress()) {
+            throw LedgerlineException.badRequest(store.location() + "/" + taken
+                    + " holds files that belong to no backup, and backups need that folder. Nothing was written."
+                    + " Move them, or name another store with --to.");
+        }
+        Envelope.COPY_INDEX.create(store, PROGRESS + Ordinals.descending(1), new SavedIndex(List.of()));
+    }
+
+    private boolean hasProgress() {
+        return numbers(store, PROGRESS).findAny().isPresent();
+    }
+
+    /**
      * Deletes the backups of earlier generations, and then all that they had. Returns how many there were.
      *
      * @param number of a backup of this generation
@@ -111,9 +139,10 @@ final class BackupFolder {
                 .mapToObj(BackupFolder::manifestName)
                 .toList();
         store.delete(manifests);
-        for (String folder : List.of("progress", "mended", "runs", "data")) {
+        for (String folder : List.of("progress", "mended", "runs")) {
             deleteUnder(folder, OF_FIRST.asMatchPredicate());
         }
+        new DataCopies(store).ownFolders().forEach(folder -> deleteUnder(folder, name -> true));
         laterGenerations()
                 .filter(other -> other < generation)
                 .forEach(other -> deleteUnder(GENERATIONS + other, name -> true));
@@ -187,15 +216,25 @@ final class BackupFolder {
         }
     }
 
+    /**
+     * The newest of the highest generation. Release 0.4.0 may have put later ones into a generation that had been dropped, so
+     * the search goes on while there is the folder of a higher one.
+     */
     @Nullable
     BackupManifest newestSound() {
+        BackupManifest found = null;
+        Long highest = null;
         for (var numbers = backups().iterator(); numbers.hasNext(); ) {
             BackupManifest manifest = manifestIfSound(numbers.nextLong());
             if (manifest != null && !manifest.overtaken()) {
-                return manifest;
+                found = found == null || manifest.generation() > found.generation() ? manifest : found;
+                highest = highest == null ? laterGenerations().max().orElse(0) : highest;
+                if (found.generation() >= highest) {
+                    break;
+                }
             }
         }
-        return null;
+        return found;
     }
 
     /** Returns false if another backup has taken the number. */

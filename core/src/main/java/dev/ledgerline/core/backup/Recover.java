@@ -117,7 +117,17 @@ public final class Recover {
             }
             Store folder = copier.open(target.location());
             Store logFolder = StoredLog.logFolder(folder, target.id());
-            fill(folder, logFolder, source, isServedTable(source, target));
+            try {
+                fill(folder, logFolder, source, isServedTable(source, target));
+            } catch (LedgerlineException failure) {
+                if (failure.code() == ErrorCode.CORRUPT && !(failure instanceof StaleCopy)) {
+                    source.requireUnspent();
+                }
+                throw failure;
+            }
+            if (tally.reportOn(source.image()).missingFiles() > 0) {
+                source.requireUnspent();
+            }
             RecoveryInfo table = publish.apply(target.id());
             new Unreported(logFolder).withdraw();
             return new Result(source.location(), tally.reportOn(source.image()), table);
