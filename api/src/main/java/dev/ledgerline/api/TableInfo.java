@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequencer the coordinator that orders the table's commits
  * @param epochs the last epoch that each streaming application committed
  * @param loggedTime as in {@link CommitInfo}
+ * @param defersChecksums whether release 0.4.0 can still write the table, and could not after an entry with a checksum. A
+ *     writer then states one only if its user asks
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -52,7 +54,8 @@ public record TableInfo(
         String sequencer,
         int runs,
         Map<String, Long> epochs,
-        @Nullable Instant loggedTime) {
+        @Nullable Instant loggedTime,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean defersChecksums) {
 
     /** A create whose idempotency key begins with this makes a table whose id does too. */
     public static final String AWAITS_ROWS = "awaits-rows-";
@@ -77,7 +80,8 @@ public record TableInfo(
             String sequencer,
             int runs,
             Map<String, Long> epochs,
-            @Nullable Instant loggedTime) {
+            @Nullable Instant loggedTime,
+            boolean defersChecksums) {
         this(
                 version,
                 time,
@@ -101,7 +105,8 @@ public record TableInfo(
                 sequencer,
                 runs,
                 epochs,
-                loggedTime);
+                loggedTime,
+                defersChecksums);
     }
 
     /** The version's date in the log, which never changes. */

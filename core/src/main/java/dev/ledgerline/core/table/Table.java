@@ -165,7 +165,8 @@ public final class Table {
                 head.sequencerAddress(),
                 state.files().runs().size(),
                 state.epochNumbers(),
-                millis == state.timeMillis() ? null : Instant.ofEpochMilli(state.timeMillis()));
+                millis == state.timeMillis() ? null : Instant.ofEpochMilli(state.timeMillis()),
+                !head.hasTenure() && !head.features().hasChecksums());
     }
 
     /** Counts the files here, and has the rest from the sequencer if that answers. */

@@ -47,12 +47,14 @@ final class Registration {
     private final TableFolder folder;
     private final Absences absences;
     private final boolean heedsMeanings;
+    private final boolean defersChecksums;
 
     Registration(Engine engine, TableInfo info, Absences absences, boolean heedsMeanings) {
         this.heedsMeanings = heedsMeanings;
         this.absences = absences;
         this.engine = engine;
         location = info.location();
+        defersChecksums = info.defersChecksums();
         table = info.definition();
         folder = new TableFolder(location);
         prefix = (TableFolder.isRemote(location) ? location : real(location)) + "/";
@@ -127,8 +129,12 @@ final class Registration {
                     FileStatistics statistics =
                             Objects.requireNonNullElseGet(measured.get(file), footers.get(file)::statistics);
                     return describe(batch.get(file).entry(), statistics, stored.get(i))
-                            .withCrc32c(FileChecksum.of(
-                                    batch.get(file).path(), batch.get(file).location()))
+                            .withCrc32c(
+                                    defersChecksums
+                                            ? null
+                                            : FileChecksum.of(
+                                                    batch.get(file).path(),
+                                                    batch.get(file).location()))
                             .withKeys(FileWriter.keysOf(batch.get(file).path(), table, engine));
                 })
                 .toList();

@@ -88,6 +88,7 @@ record Appends(Resources resources, WaitingThreads readers) {
         private final Store folder;
         private final ChangeBuilder builder;
         private final @Nullable NullLists nullLists;
+        private final boolean defersChecksums;
         private final Conformance conformance;
         private final Map<Integer, Integer> idsByLeaf = new HashMap<>();
         private final Semaphore share = Pages.newShare(resources.memory(), Use.PLAN);
@@ -97,6 +98,7 @@ record Appends(Resources resources, WaitingThreads readers) {
             this.nullLists = nullLists;
             this.folder = folder;
             this.builder = builder;
+            defersChecksums = table.defersChecksums();
             conformance = new Conformance(table.definition());
             table.definition().nodes().stream()
                     .flatMap(FieldNode::all)
@@ -131,7 +133,7 @@ record Appends(Resources resources, WaitingThreads readers) {
                             System.currentTimeMillis(),
                             file.partitionValues(),
                             new RawValue(admit(file)),
-                            FileChecksum.ifSmall(folder, file.path(), file.size()))));
+                            defersChecksums ? null : FileChecksum.ifSmall(folder, file.path(), file.size()))));
         }
 
         private String admit(Added file) {
