@@ -70,18 +70,13 @@ final class BatchDelete {
     }
 
     private static S3Exception asRefusal(S3Error error) {
-        int status =
-                switch (String.valueOf(error.code())) {
-                    case "AccessDenied", "InvalidRequest" -> 403;
-                    case "SlowDown" -> 503;
-                    default -> 500;
-                };
         return (S3Exception) S3Exception.builder()
-                .statusCode(status)
+                .statusCode(LateErrors.statusOf(error.code()))
                 .awsErrorDetails(AwsErrorDetails.builder()
                         .errorCode(error.code())
-                        .errorMessage(error.toString())
+                        .errorMessage(error.message())
                         .build())
+                .message(error.toString())
                 .build();
     }
 }

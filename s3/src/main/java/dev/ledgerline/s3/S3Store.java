@@ -193,6 +193,11 @@ final class S3Store implements Store {
     }
 
     @Override
+    public void tryOut(String name) {
+        bucket.tryOut(Names.checked(name));
+    }
+
+    @Override
     public Duration deletesExpireAfter() {
         return deletions.expireAfter();
     }

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalsTest {
     @Test
@@ -23,6 +26,21 @@ class RefusalsTest {
 
             assertThat(StoreException.localCodeOf(failure)).isEqualTo(ErrorCode.FORBIDDEN);
             assertThat(failure.detail()).contains("enforces conditional writes", "s3:if-none-match");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"quota exceeded", "Status Code: 403", "Operation not permitted"})
+    void anObjectsNameHasNoPartInTheKindOfAFailure(String name) throws IOException {
+        try (RelayedStore bucket = new RelayedStore(64 << 20)) {
+            bucket.relay.script(FaultyRelay.error(404, "NoSuchBucket"));
+
+            for (StoreException failure : List.of(
+                    catchThrowableOfType(StoreException.class, () -> bucket.store.create(name, text("x"))),
+                    StoreException.failed("read", name, new FileSystemException(name, null, "Input/output error")))) {
+                assertThat(failure.isDenied()).isFalse();
+                assertThat(StoreException.tellsOfFullStore(failure)).isFalse();
+            }
         }
     }
 
@@ -44,7 +62,7 @@ class RefusalsTest {
     })
     void onlyWhatMayPassSaysToTryAgain(int status, String code, ErrorCode meaning, String remedy) throws IOException {
         try (RelayedStore bucket = new RelayedStore(64 << 20)) {
-            Stream.generate(() -> FaultyRelay.error(status, code)).limit(7).forEach(bucket.relay::script);
+            Stream.generate(() -> FaultyRelay.error(status, code)).limit(21).forEach(bucket.relay::script);
 
             StoreException failure =
                     catchThrowableOfType(StoreException.class, () -> bucket.store.create("slot", text("x")));

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.runtime.Platform;
+import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import dev.ledgerline.core.store.StoreException;
@@ -167,9 +168,8 @@ class S3FaultTest {
 
     @Test
     void aFullMinioIsKnownByRefusingEveryUploadAsIncomplete() {
-        relay.script(upstream ->
-                "HTTP/1.1 200 OK\r\nServer: MinIO\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
-        store.create("first", text("x"));
+        relay.script(PASS, error(501, "NotImplemented"));
+        store.tryOut("tried");
         for (int attempt = 0; attempt < 7; attempt++) {
             relay.script(PASS, error(400, "IncompleteBody"), PASS);
         }
@@ -397,11 +397,16 @@ class S3FaultTest {
     @Test
     void aServerThatOverwritesIsRefusedAtStartUp() {
         relay.script(error(404, "NoSuchKey"), answer(200, ""), answer(200, ""));
+        Store scripted = new ForwardingStore(store) {
+            /** Its requests would mix with the script's. */
+            @Override
+            public void tryOut(String name) {}
+        };
 
         assertFailsWith(
                 ErrorCode.BAD_REQUEST,
                 "created the same object twice",
-                new StoreCheck(store, Platform.system())::require);
+                new StoreCheck(scripted, Platform.system())::require);
     }
 
     @Test

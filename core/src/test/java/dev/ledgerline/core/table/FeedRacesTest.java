@@ -401,7 +401,7 @@ class FeedRacesTest {
 
     private void denyEnding(StoreStep step) {
         if (step.kind() == Kind.DELETE || step.kind() == Kind.CREATE) {
-            throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
+            throw new StoreException("Access Denied (Service: S3, Status Code: 403)", null, StoreException.Kind.DENIED);
         }
     }
 

@@ -34,7 +34,8 @@ class ReadOnlyTakeoverTest {
             Cluster.Node command = cluster.start();
             command.store.onEveryStep(step -> {
                 if (isReadOnly && (step.kind() == Kind.CREATE || step.kind() == Kind.DELETE)) {
-                    throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
+                    throw new StoreException(
+                            "Access Denied (Service: S3, Status Code: 403)", null, StoreException.Kind.DENIED);
                 }
             });
             AtomicReference<LedgerlineException> refusal = new AtomicReference<>();
@@ -76,7 +77,8 @@ class ReadOnlyTakeoverTest {
             Cluster.Node command = cluster.start();
             command.store.onEveryStep(step -> {
                 if (step.kind() == Kind.CREATE || step.kind() == Kind.DELETE) {
-                    throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
+                    throw new StoreException(
+                            "Access Denied (Service: S3, Status Code: 403)", null, StoreException.Kind.DENIED);
                 }
             });
 

@@ -17,7 +17,7 @@ public final class CheckedStore extends ForwardingStore {
         try {
             check.require();
         } catch (StoreException failure) {
-            if (!failure.isFull()) {
+            if (!StoreException.tellsOfFullStore(failure)) {
                 throw failure;
             }
             LoggerFactory.getLogger(CheckedStore.class)

@@ -187,6 +187,11 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public void tryOut(String name) {
+        parent.tryOut(prefix + name);
+    }
+
+    @Override
     public Duration deletesExpireAfter() {
         return parent.deletesExpireAfter();
     }

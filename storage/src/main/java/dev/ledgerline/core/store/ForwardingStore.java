@@ -151,6 +151,11 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
+    public void tryOut(String name) {
+        inner.tryOut(name);
+    }
+
+    @Override
     public Duration deletesExpireAfter() {
         return inner.deletesExpireAfter();
     }

@@ -202,7 +202,7 @@ public interface Store {
         return null;
     }
 
-    /** False only if the store is known to have no limit on its room. Does no I/O, and is known after a create. */
+    /** False only if the store is known to have no limit on its room. Does no I/O, and assumes the worst before {@link #tryOut}. */
     default boolean canFill() {
         return true;
     }
@@ -219,6 +219,13 @@ public interface Store {
     default Duration deletesRepeatWithin() {
         return Duration.ZERO;
     }
+
+    /**
+     * Finds out which conditions the server heeds, for {@link StoreCheck}. Until then it trusts none but that of a plain create.
+     *
+     * @param name a new one. The caller deletes whatever it holds afterwards
+     */
+    default void tryOut(String name) {}
 
     /**
      * Zero, unless this store cannot tell a {@linkplain #prepareDelete prepared} delete's objects from later ones. Then the
