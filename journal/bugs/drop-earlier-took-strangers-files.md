@@ -9,7 +9,7 @@ Fixed. A loss outside the table.
 **Cause.** It took any folder of hexadecimal digits and dashes under `data/` for one of copies.
 
 **Fix.** Copies lie in folders that are numbered from 0 without a gap, or that have format 3's 16 digits, and only those are deleted. A first backup refuses a folder that has such a name already, or a low number that copies could reach.
-It then saves an empty index, by which the repeat of a killed first backup knows that the copies are its own.
+It then saves an empty index, by which the repeat of a killed first backup knows that the copies are its own. Those of an earlier release are known by their originals: a first version refused them.
 
 Deleting only what an index names was no way: a killed attempt leaves copies that none does, and they may hold erased rows.
 

@@ -99,7 +99,7 @@ public final class Backup {
             TableImage image = log.imageAt(pin.version());
             DataFolders data = new DataFolders(table, image.definition(), copier);
             requireApart(data);
-            folder.claim();
+            folder.claim(table);
             BackupManifest last = requireUndropped();
             runs.copy(
                     image,

@@ -100,16 +100,18 @@ final class BackupFolder {
 
     /**
      * Before the first backup, refuses a folder in which {@link #dropEarlier} would take another program's files for copies. It
-     * then leaves an empty index, by which a later attempt knows what it finds for this one's.
+     * then leaves an empty index, by which a later attempt knows what it finds for this one's. An earlier release left
+     * none, and its copies are known by their originals in {@code table}.
      */
-    void claim() {
+    void claim(Store table) {
         if (backups().findAny().isPresent() || hasProgress()) {
             return;
         }
         String taken = Stream.concat(
                         new DataCopies(store).foldersToCome().stream(),
                         laterGenerations().mapToObj(number -> GENERATIONS + number))
-                .filter(folder -> !store.list(folder + "/", "", 1).isEmpty())
+                .filter(folder -> store.list(folder + "/", "", 1).stream()
+                        .anyMatch(name -> table.size(name.substring(folder.length() + 1)) != store.size(name)))
                 .findFirst()
                 .orElse(null);
         // Another first backup leaves its index before its first copy.

@@ -95,6 +95,13 @@ class DropEarlierTest {
         assertThat(site.names("vault/")).containsExactly("vault/t/" + path);
     }
 
+    @Test
+    void butNotOneInWhichAnEarlierReleasesFirstBackupHasBegun() {
+        site.put("vault/t/data/0/a", "rows of a");
+
+        assertThat(node.backup(Site.PLAIN, "vault").copiedFiles()).isEqualTo(2);
+    }
+
     @ParameterizedTest(name = "it allows missing files: {0}")
     @ValueSource(booleans = {false, true})
     void aRecoveryWhoseBackupIsDroppedMeanwhileIsRefusedAndCanBeRepeated(boolean allowsMissing) {
