@@ -65,7 +65,8 @@ final class Refusals {
     }
 
     private static @Nullable Remedy remedyFor(String action, S3Exception refusal) {
-        String code = codeOf(refusal);
+        // After a redirect that names no region, the SDK asks by a HEAD, whose answer has no code.
+        String code = refusal.statusCode() == 301 ? "PermanentRedirect" : codeOf(refusal);
         return switch (code) {
             case "InvalidAccessKeyId",
                     "SignatureDoesNotMatch",

@@ -67,8 +67,8 @@ class RefusalsTest {
             StoreException failure =
                     catchThrowableOfType(StoreException.class, () -> bucket.store.create("slot", text("x")));
 
-            assertThat(StoreException.localCodeOf(failure)).isEqualTo(meaning);
             assertThat(failure.detail()).contains(remedy);
+            assertThat(StoreException.localCodeOf(failure)).isEqualTo(meaning);
             assertThat(failure.detail().contains("try again")).isEqualTo(meaning == ErrorCode.BUSY);
             assertThat(failure.code()).as("for a coordinator's clients").isEqualTo(ErrorCode.BUSY);
         }
