@@ -8,7 +8,9 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.spark.dml.Replanning;
-import dev.ledgerline.spark.rules.ResolveOverwrites;
+import dev.ledgerline.spark.rules.NewNames;
+import dev.ledgerline.spark.rules.Replacements;
+import org.apache.spark.sql.catalyst.plans.logical.RenameTable;
 import dev.ledgerline.spark.transaction.Holds;
 import dev.ledgerline.spark.transaction.RunningStatement;
 import dev.ledgerline.spark.transaction.provenance.Provenance;
@@ -84,7 +86,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
     }
 
     public boolean lists(String table) {
-        return cluster.client().tables().contains(table);
+        return cluster.client().tablesNamed(table).contains(table);
     }
 
     @Override
@@ -115,7 +117,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
                 || isInUse(namespace);
     }
 
-    private boolean isInUse(String[] namespace) {
+    public boolean isInUse(String[] namespace) {
         return Namespaces.isInUse(List.of(namespace), cluster.client().tables());
     }
 
@@ -161,7 +163,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
         if (Set.of(TableWritePrivilege.INSERT).containsAll(privileges)) {
             return load(table, LedgerlineTable.Purpose.WRITE);
         }
-        ResolveOverwrites.noteCaller();
+        Replacements.noteLoad(table);
         return loadHeld(table);
     }
 
@@ -231,7 +233,9 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
         return earlier.chosenAt(earlier.ref().client().describe().version());
     }
 
+    /** Spark may have made this catalog while another session was active. In an analysis, the statement's own is. */
     private TableClient client(Identifier table) {
+        LedgerlineExtensions.addIfMissing(SparkSession.active());
         LedgerlineClient client = cluster.client();
         return client.table(
                 Namespaces.resolve(List.of(table.namespace()), table.name(), full -> client.tablesNamed(full)
@@ -357,12 +361,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
 
     @Override
     public void renameTable(Identifier from, Identifier to) throws NoSuchTableException {
-        // Spark passes the new name as it was written, so it may begin with this catalog's.
-        List<String> levels = List.of(to.namespace());
-        boolean isQualified = !levels.isEmpty() && levels.get(0).equalsIgnoreCase(name);
-        load(from, LedgerlineTable.Purpose.READ)
-                .ref()
-                .client()
-                .renameTo(Namespaces.fullName(levels.subList(isQualified ? 1 : 0, levels.size()), to.name()));
+        TableRef table = load(from, LedgerlineTable.Purpose.READ).ref();
+        // Spark has put the old namespace before a bare name, which then looks like one that begins with a catalog.
+        List<String> written = RunningStatement.find()
+                .map(statement -> statement.analyzed() instanceof RenameTable rename ? Trees.list(rename.newName()) : null)
+                .orElseGet(() -> Spellings.partsOf(to));
+        table.client().renameTo(NewNames.meantBy(written, this, from, table.name()));
     }
 }

@@ -195,7 +195,7 @@ class IsolationTest extends OnSpark {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"%sx", "%S", "ledger.%sx", "legder.%s", "ledger.default.%s", "bucket.%s", ""})
+    @ValueSource(strings = {"%sx", "%S", "ledger.%sx", "legder.%s", "bucket.%s", ""})
     void aSettingThatNamesNoTableIsRefused(String spelling) {
         String table = newTable();
         String setting = "spark.ledgerline.readVersion." + spelling.formatted(table.substring("ledger.".length()));

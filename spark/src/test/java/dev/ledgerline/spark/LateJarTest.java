@@ -86,16 +86,7 @@ class LateJarTest extends OnSpark {
     }
 
     private static void assertWorksWithoutTheExtension(String table, ThrowingConsumer<SparkSession> statement) {
-        Map<String, String> none = Map$.MODULE$.empty();
-        SparkSession late = new org.apache.spark.sql.classic.SparkSession(
-                spark.sparkContext(),
-                Option.apply(spark.sharedState()),
-                Option.empty(),
-                new SparkSessionExtensions(),
-                none,
-                none);
-        // The default catalog of these tests is Delta Lake's, which needs its own extension.
-        late.conf().unset("spark.sql.catalog.spark_catalog");
+        SparkSession late = SparkCluster.newSession(spark, new SparkSessionExtensions());
         late.sql("CREATE TABLE ledger." + table + " AS SELECT id FROM range(2)");
 
         assertThatCode(() -> statement.accept(late)).doesNotThrowAnyException();

@@ -78,6 +78,82 @@ class TeamsTest extends OnSpark {
     }
 
     @Test
+    void aStatedVersionNamesItsTableAsAStatementDoes() {
+        sql("CREATE TABLE ledger.stock AS SELECT 1 id", "CREATE TABLE ledger.depot.stock AS SELECT 1 id");
+        sql("INSERT INTO ledger.stock VALUES (2)", "INSERT INTO ledger.depot.stock VALUES (2)");
+        try {
+            sql("USE ledger.depot");
+            for (String name : List.of("stock", "depot.stock", "ledger.depot.stock")) {
+                withVersionOne(name, () -> assertThatThrownBy(() -> sql("DELETE FROM stock WHERE id > 1"))
+                        .hasMessageContaining("state that version"));
+            }
+            for (String name : List.of("default.stock", "ledger.stock", "ledger.default.stock")) {
+                withVersionOne(name, () -> {
+                    assertThatThrownBy(() -> sql("DELETE FROM ledger.stock WHERE id > 1"))
+                            .hasMessageContaining("state that version");
+                    sql("INSERT INTO stock VALUES (3)");
+                });
+            }
+        } finally {
+            sql("USE spark_catalog");
+        }
+        assertThat(number("SELECT count(*) FROM ledger.stock")).isEqualTo(2);
+        assertThat(number("SELECT count(*) FROM ledger.depot.stock")).isEqualTo(5);
+    }
+
+    @Test
+    void aSettingThatMayBeMeantForTheTargetIsNeverPassedOver() {
+        sql("CREATE TABLE ledger.crates AS SELECT 1 id", "CREATE TABLE ledger.yard.crates AS SELECT 1 id");
+        sql("CREATE TABLE ledger.bins AS SELECT 1 id");
+        spark.table("ledger.yard.crates").createOrReplaceTempView("bins");
+        try {
+            withVersionOne("crates", () -> {
+                assertThatThrownBy(() -> sql("DELETE FROM ledger.yard.crates")).hasMessageContaining("could be meant");
+                sql("USE ledger.yard");
+                assertThatThrownBy(() -> sql("DELETE FROM ledger.crates")).hasMessageContaining("could be meant");
+                Jobs.withSetting(
+                        "spark.ledgerline.readVersion.yard.crates",
+                        "none",
+                        () -> assertThatThrownBy(() -> sql("DELETE FROM crates"))
+                                .hasMessageContaining("Two settings"));
+            });
+            withVersionOne("bins", () -> assertThatThrownBy(() -> sql("UPDATE bins SET id = 2"))
+                    .hasMessageContaining("could be meant"));
+        } finally {
+            sql("USE spark_catalog", "DROP VIEW bins");
+        }
+        assertThat(List.of(version("crates"), version("yard.crates"))).containsOnly(1L);
+    }
+
+    private static void withVersionOne(String name, Runnable job) {
+        Jobs.withSetting("spark.ledgerline.readVersion." + name, 1, job);
+    }
+
+    @Test
+    void aBareNewNameStaysInItsNamespaceHoweverThatIsSpelled() {
+        sql("CREATE TABLE ledger.ledger.entries (id INT)", "ALTER TABLE ledger.ledger.entries RENAME TO postings");
+        sql("CREATE TABLE ledger.quoted.one (id INT)", "ALTER TABLE ledger.`quoted.one` RENAME TO two");
+        assertThat(client.tables()).contains("ledger.postings", "quoted.two");
+
+        assertThatThrownBy(() -> sql("ALTER TABLE ledger.ledger.postings RENAME TO ledger.lines"))
+                .hasMessageContaining("could mean 'lines' or 'ledger.lines'");
+        sql("ALTER TABLE ledger.ledger.postings RENAME TO ledger.ledger.lines");
+        assertThat(client.tables("ledger")).containsExactly("ledger.lines");
+        sql("DROP TABLE ledger.ledger.lines");
+    }
+
+    @Test
+    void aCachedTableIsRenamedByItsFullName() {
+        sql("CREATE TABLE ledger.warm.one AS SELECT 1 id", "CACHE TABLE ledger.warm.one");
+
+        sql("ALTER TABLE ledger.warm.one RENAME TO ledger.warm.two");
+
+        assertThat(spark.catalog().isCached("ledger.warm.two")).isTrue();
+        assertThat(number("SELECT id FROM ledger.warm.two")).isOne();
+        sql("UNCACHE TABLE ledger.warm.two");
+    }
+
+    @Test
     void commentsAreKeptAndStopNoStream() throws Exception {
         sql("CREATE TABLE ledger.noted.t (id INT COMMENT 'first', day INT, box STRUCT<w: INT>) PARTITIONED BY (day)"
                 + " COMMENT 'Parcels'");

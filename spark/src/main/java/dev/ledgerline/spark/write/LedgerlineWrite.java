@@ -6,6 +6,7 @@ import dev.ledgerline.api.Position;
 import dev.ledgerline.core.staging.WrittenFolder;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Options;
+import dev.ledgerline.spark.rules.SeenOverwrites;
 import dev.ledgerline.spark.stream.MicroBatch;
 import dev.ledgerline.spark.stream.StreamWriters;
 import dev.ledgerline.spark.transaction.Holds;
@@ -116,6 +117,9 @@ public final class LedgerlineWrite
 
     @Override
     public BatchWrite toBatch() {
+        if (overwrite != null) {
+            SeenOverwrites.requireWrite(table);
+        }
         Holds.keepForStatement(table.ref());
         return new Job(Transaction.on(table, info.options()));
     }
