@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Once rows of a table have left Spark, an overwrite from any other source undoes no other writer's commit. */
+/** Once rows of a table have left Spark, an overwrite from any source undoes no other writer's commit. */
 class OverwriteRuleTest extends OnSpark {
     private static final String BY_SOURCE =
             "MERGE INTO %s t USING (%s) s ON t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE";
@@ -146,14 +146,17 @@ class OverwriteRuleTest extends OnSpark {
 
     @ParameterizedTest
     @EnumSource
-    void theTargetAloneMayBeItsSource(Detour detour) throws Exception {
+    void soItIsIfTheTargetAloneIsItsSource(Detour detour) throws Exception {
         assertThat(highest()).isEqualTo(7);
         appendOutside(table, 4, "d");
         Dataset<Row> rows = detour.of(spark.table(table).where("id <> 7"));
+
+        assertRefused(table, () -> UntracedRowsTest.overwrite(table, rows));
+
+        assertThat(highest()).isEqualTo(7);
+        Dataset<Row> fresh = detour.of(spark.table(table).where("id <> 7"));
         appendOutside(table, 5, "d");
-
-        UntracedRowsTest.overwrite(table, rows);
-
+        UntracedRowsTest.overwrite(table, fresh);
         assertThat(ids(table)).containsExactly(1, 3, 4, 5);
     }
 
@@ -162,8 +165,11 @@ class OverwriteRuleTest extends OnSpark {
         assertThat(highest()).isEqualTo(7);
         appendOutside(table, 4, "d");
 
-        overwrite("WITH f AS (TABLE " + table + ") SELECT * FROM f WHERE id < (SELECT max(id) FROM f)");
-        sql(BY_SOURCE.formatted(table, "SELECT * FROM " + table + " WHERE id > 1"));
+        runOnceItSaysThatItsRowsArePlainValues(
+                table,
+                () -> overwrite("WITH f AS (TABLE " + table + ") SELECT * FROM f WHERE id < (SELECT max(id) FROM f)"));
+        runOnceItSaysThatItsRowsArePlainValues(
+                table, () -> sql(BY_SOURCE.formatted(table, "SELECT * FROM " + table + " WHERE id > 1")));
 
         assertThat(ids(table)).containsExactly(3, 4);
     }
@@ -177,6 +183,7 @@ class OverwriteRuleTest extends OnSpark {
         for (Runnable job : List.<Runnable>of(
                 () -> overwrite("VALUES (9, 'a')"),
                 () -> load("a"),
+                () -> sql(BY_SOURCE.formatted(table, "SELECT 1 id")),
                 () -> UntracedRowsTest.overwrite(table, UntracedRowsTest.newRow(table)))) {
             assertThatThrownBy(job::run).hasMessageContainingAll("is serializable", "readVersion = none");
         }
@@ -215,27 +222,15 @@ class OverwriteRuleTest extends OnSpark {
         assertRefused(table, () -> overwrite("SELECT * FROM (SELECT id k, part FROM " + table + ") WHERE k IN (1, 7)"));
     }
 
-    @Test
-    @KnownBug(value = "spark-stale-rows-that-pass-for-new", failsWith = "the other writer's row")
-    void aComparisonWithACollectedValueUndoesNoAppend() throws Exception {
-        long highest = highest();
-        appendOutside(table, 99, "d");
-
-        Throwable refusal = catchThrowable(() -> overwrite("SELECT * FROM " + table + " WHERE id <= " + highest));
-
-        assertThat(ids(table))
-                .as("the other writer's row, after the refusal %s", refusal)
-                .contains(99);
-    }
-
-    @Test
-    void aListOfValuesToDropOrOfAnotherColumnIsPlain() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"id <= 7", "id = 1 OR id = 7", "array_contains(array(1, 7), id)"})
+    void aComparisonWithACollectedValueUndoesNoAppend(String condition) throws Exception {
         assertThat(highest()).isEqualTo(7);
         appendOutside(table, 99, "d");
+        String rows = "SELECT * FROM " + table + " WHERE " + condition;
 
-        overwrite("SELECT * FROM " + table + " WHERE id NOT IN (1, 7) AND part IN ('a', 'b', 'c', 'd')");
-
-        assertThat(ids(table)).contains(99).doesNotContain(1, 7);
+        assertRefused(table, () -> overwrite(rows));
+        assertRefused(table, () -> sql(BY_SOURCE.formatted(table, rows)));
     }
 
     private long highest() {

@@ -62,7 +62,7 @@ final class EarlierRows {
     }
 
     /**
-     * For a statement that takes the rows which its source lacks. Whatever has left Spark can come back as any file, table
+     * For a statement whose effect may rest on anything that the program knows. Whatever has left Spark can come back as any file, table
      * or literal, so the oldest such read counts, whichever files it had. Only other writers' commits count against it.
      */
     static EarlierRows takenOut(TableRef table) {
@@ -256,17 +256,35 @@ final class EarlierRows {
                     || (goesByKeys && held.isUsed && !latest.contains(held))) {
                 continue;
             }
-            Changes unseen = unseenBy(held);
-            if (unseen.isEmpty()) {
-                continue;
-            }
-            // Any commit may have moved such rows into another file, but for the rounds that have passed this check.
-            Changes since = Changes.withRearrangements(
-                    held.completeUntil, table, commit -> !held.isUsed || !isOwn(commit) || isUnseen(commit, held));
-            if (since.mayTouch(Read.both(files.where(), held.look().where()), files.groups())
-                    && unseen.mayTouch(held.look().where(), files.groups().plus(movedSince(held)))) {
-                throw refusal(held.look());
-            }
+            requireUnreached(held, unseenBy(held), files, held.look().where());
+        }
+    }
+
+    /**
+     * The same for the oldest read, which stands for all later ones, whichever files those had.
+     *
+     * @param isUpsert whether it sets its keys whoever has appended them
+     */
+    void requireUntaken(FileSelection files, boolean isUpsert) {
+        for (TableMemory.Held held : looks) {
+            Changes unseen = isUpsert
+                    ? Changes.since(held.completeUntil, table, commit -> !Changes.isAppend(commit) && !isOwn(commit))
+                    : unseenBy(held);
+            requireUnreached(held, unseen, files, null);
+        }
+    }
+
+    /** @param read the files in which the unseen commits count. Null is all */
+    private void requireUnreached(TableMemory.Held held, Changes unseen, FileSelection files, @Nullable String read) {
+        if (unseen.isEmpty()) {
+            return;
+        }
+        // Any commit may have moved such rows into another file, but for the rounds that have passed this check.
+        Changes since = Changes.withRearrangements(
+                held.completeUntil, table, commit -> !held.isUsed || !isOwn(commit) || isUnseen(commit, held));
+        if (since.mayTouch(Read.both(files.where(), read), files.groups())
+                && unseen.mayTouch(read, files.groups().plus(movedSince(held)))) {
+            throw refusal(held.look());
         }
     }
 

@@ -143,13 +143,6 @@ public final class RunningStatement {
                 .collect(Collectors.toSet());
     }
 
-    /** The columns by which its queries keep only the rows of {@code table} that are IN a list. */
-    static Set<String> columnsWithValuesToKeep(TableRef table) {
-        return sources(table)
-                .flatMap(source -> source instanceof Source.Listed listed ? Stream.of(listed.column()) : null)
-                .collect(Collectors.toSet());
-    }
-
     /** Whether it is a MERGE that rewrites files and has WHEN NOT MATCHED THEN INSERT. */
     static boolean insertsUnmatchedRows() {
         return Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
@@ -189,7 +182,6 @@ public final class RunningStatement {
         return Read.among(table, sources.stream()).isPresent()
                 && sources.stream()
                         .allMatch(source -> source instanceof Source.Step
-                                || source instanceof Source.Listed
                                 || source.equals(Places.of(table))
                                 || (source instanceof TableRef read && read.isSameTable(table))
                                 || (source instanceof Source.Untraced rows && rows.way() == Source.Way.RDD));

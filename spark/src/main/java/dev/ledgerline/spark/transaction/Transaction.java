@@ -79,9 +79,8 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef version = read == null ? table.ref() : table.ref().at(read.newest());
         FileSelection files = filesOf(
                 version, new Conditions(table.layout()).toSql(scope.planned().toArray(Filter[]::new)));
-        requireVersionIfSerializable();
+        requireVersionIfSerializable("an overwrite");
         takenOut(version).requireUnwritten(files.where());
-        requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep(version));
         EarlierRows earlier = earlierRows(version);
         if (read != null) {
             earlier.requireUnchanged();
@@ -93,7 +92,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
     /** A DELETE of whole files. */
     public Effect remove(Predicate[] predicates) {
         FileSelection files = filesOf(table.ref(), new Conditions(table.layout()).toSql(predicates));
-        requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep());
+        requireNoNewerRows(files);
         return checked(Effect.replacing("delete", files, PartitionFilter.of(predicates, table.layout()), false), null);
     }
 
@@ -107,10 +106,8 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read read = read().orElse(null);
         if (RunningStatement.changesUnmatchedRows()) {
+            requireVersionIfSerializable("a MERGE with BY SOURCE");
             takenOut(target).requireUnwritten(files == null ? null : files.where());
-            if (files != null) {
-                requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep(target));
-            }
         }
         EarlierRows earlier = earlierRows(target).requireUnchanged();
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
@@ -126,7 +123,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
                 requireUnreached(files, read.oldest());
             }
             earlier.requireUnreached(files, upsertFrom, goesByKeys);
-            requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep());
+            requireNoNewerRows(files);
         }
         earlier.letThrough();
         if (read == null && files != null && earlier.mayExist()) {
@@ -151,10 +148,16 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         return rewrite(operation, files).marking(readsOtherRows ? Effect.Marks.BY_FILE : Effect.Marks.BY_ROW);
     }
 
-    /** For a statement that keeps, of {@code files}, only the rows with listed values in these columns. */
-    private void requireNoneLeftOut(FileSelection files, Set<String> columns) {
-        if (isolation.followsEarlierReads()) {
-            EarlierRows.behindListOfValuesToKeep(files.table(), columns).requireUnreached(files, null, false);
+    /**
+     * For a statement that changes rows of {@code files}, and whose literals may be collected values. By default only a
+     * list of values to keep counts as such, since a SELECT would otherwise stop every later change of newer rows.
+     */
+    private void requireNoNewerRows(FileSelection files) {
+        if (isolation.isSerializable()) {
+            takenOut(files.table()).requireUntaken(files, RunningStatement.onlyUpdatesAndInserts());
+        } else if (isolation.followsEarlierReads()) {
+            EarlierRows.behindListOfValuesToKeep(files.table(), RunningStatement.columnsWithValuesToKeep())
+                    .requireUnreached(files, null, false);
         }
     }
 
@@ -188,20 +191,15 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         return isolation.followsEarlierReads() ? EarlierRows.behindSources(version) : EarlierRows.none(version);
     }
 
-    /** Whether nothing tells how old the statement's rows are: it states no version, and has a source besides its target. */
-    private boolean isUndated() {
-        return isolation.followsEarlierReads() && !RunningStatement.readsOnly(table.ref());
-    }
-
     private EarlierRows takenOut(TableRef version) {
-        return isUndated() ? EarlierRows.takenOut(version) : EarlierRows.none(version);
+        return isolation.followsEarlierReads() ? EarlierRows.takenOut(version) : EarlierRows.none(version);
     }
 
     /** Its rows may be another program's copy. This is no conflict, since a retry would fare no better. */
-    private void requireVersionIfSerializable() {
-        if (Isolation.isSerializable(table) && isUndated()) {
-            throw LedgerlineException.badRequest(table.name() + " is serializable, so an overwrite from other sources"
-                    + " must state the version that its rows were made from. Nothing was committed. If they were not"
+    private void requireVersionIfSerializable(String statement) {
+        if (Isolation.isSerializable(table) && isolation.followsEarlierReads() && !RunningStatement.readsOnly(table.ref())) {
+            throw LedgerlineException.badRequest(table.name() + " is serializable, so " + statement
+                    + " from other sources must state the version that its rows were made from. Nothing was committed. If they were not"
                     + " made from the table, " + Isolation.howToState("none", table.ref())
                     + ". Otherwise give that version in place of none.");
         }

@@ -245,10 +245,9 @@ public final class Provenance extends SparkListener {
             sources.add(new Source.Other());
         }
         if (sources.stream().noneMatch(TableRef.class::isInstance)) {
-            sources.removeIf(source -> source instanceof Source.Step || source instanceof Source.Listed);
+            sources.removeIf(Source.Step.class::isInstance);
             return sources;
         }
-        ValueLists.takenBy(query).forEach(column -> sources.add(new Source.Listed(column)));
         if (leaves.size() > 1) {
             sources.add(Source.Step.COMBINED);
         }

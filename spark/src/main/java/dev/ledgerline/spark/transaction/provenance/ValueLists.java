@@ -17,17 +17,6 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 public final class ValueLists {
     private ValueLists() {}
 
-    /** Those by which a query's filters take only the rows in a list. */
-    static Stream<String> takenBy(LogicalPlan query) {
-        List<DataSourceV2Relation> tables = Trees.nodes(query, DataSourceV2Relation.class);
-        return Trees.nodes(query, Filter.class).stream()
-                .flatMap(filter -> columns(filter.condition(), true))
-                .map(column ->
-                        tables.stream().anyMatch(table -> table.outputSet().contains(column))
-                                ? column.name()
-                                : Source.Listed.ANY_COLUMN);
-    }
-
     /** Those by which it takes all rows but the ones in a list. */
     public static Stream<String> sparedBy(Expression condition) {
         return columns(condition, false).map(Attribute::name);
