@@ -60,10 +60,14 @@ public final class FileChecksum {
         }
     }
 
-    public static void requireIfSmall(Store folder, String path, long size, @Nullable Long committed) {
-        Long found = committed == null ? null : ifSmall(folder, path, size);
-        if (committed != null && found != null) {
-            requireEqual(found, folder.location() + "/" + path, committed);
+    /**
+     * For a reader of a part of the file. A large one is read whole for its first part only, whose failure fails the query.
+     *
+     * @param start where the part begins
+     */
+    public static void requireForPart(Store folder, String path, long size, long start, @Nullable Long committed) {
+        if (committed != null && (start == 0 || size <= SMALL_BYTES)) {
+            requireEqual(of(folder, path, size), folder.location() + "/" + path, committed);
         }
     }
 

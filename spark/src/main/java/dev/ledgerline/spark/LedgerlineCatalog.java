@@ -10,7 +10,6 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.spark.dml.Replanning;
 import dev.ledgerline.spark.rules.NewNames;
 import dev.ledgerline.spark.rules.Replacements;
-import org.apache.spark.sql.catalyst.plans.logical.RenameTable;
 import dev.ledgerline.spark.transaction.Holds;
 import dev.ledgerline.spark.transaction.RunningStatement;
 import dev.ledgerline.spark.transaction.provenance.Provenance;
@@ -26,6 +25,7 @@ import java.util.Set;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
 import org.apache.spark.sql.catalyst.plans.logical.CreateNamespace;
+import org.apache.spark.sql.catalyst.plans.logical.RenameTable;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.NamespaceChange;
@@ -159,7 +159,6 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
 
     @Override
     public Table loadTable(Identifier table, Set<TableWritePrivilege> privileges) throws NoSuchTableException {
-        Replanning.install();
         if (Set.of(TableWritePrivilege.INSERT).containsAll(privileges)) {
             return load(table, LedgerlineTable.Purpose.WRITE);
         }
@@ -236,6 +235,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
     /** Spark may have made this catalog while another session was active. In an analysis, the statement's own is. */
     private TableClient client(Identifier table) {
         LedgerlineExtensions.addIfMissing(SparkSession.active());
+        Replanning.install();
         LedgerlineClient client = cluster.client();
         return client.table(
                 Namespaces.resolve(List.of(table.namespace()), table.name(), full -> client.tablesNamed(full)
@@ -364,7 +364,8 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
         TableRef table = load(from, LedgerlineTable.Purpose.READ).ref();
         // Spark has put the old namespace before a bare name, which then looks like one that begins with a catalog.
         List<String> written = RunningStatement.find()
-                .map(statement -> statement.analyzed() instanceof RenameTable rename ? Trees.list(rename.newName()) : null)
+                .map(statement ->
+                        statement.analyzed() instanceof RenameTable rename ? Trees.list(rename.newName()) : null)
                 .orElseGet(() -> Spellings.partsOf(to));
         table.client().renameTo(NewNames.meantBy(written, this, from, table.name()));
     }

@@ -73,7 +73,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
                                     new EvolvedSources(session),
                                     new HiddenMergeKeys(),
                                     new WithQueryOptions(session),
- new NewNames()))),
+                                    new NewNames()))),
                     true);
             FieldUtils.writeField(
                     analyzer,

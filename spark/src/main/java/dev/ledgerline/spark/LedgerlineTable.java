@@ -282,6 +282,7 @@ public final class LedgerlineTable
     @Override
     public LedgerlineWrite newWriteBuilder(LogicalWriteInfo info) {
         requirePresent();
+        RunningStatement.requireOneWritePerTable();
         // A frame's writer loads its table before the analysis, so its session may still lack the rules.
         LedgerlineExtensions.addIfMissing(SparkSession.active());
         return new LedgerlineWrite(this, info, Transaction::append);

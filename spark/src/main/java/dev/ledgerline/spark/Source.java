@@ -27,6 +27,9 @@ public sealed interface Source
     record Stored(String place) implements Source {
         public static final Stored UNKNOWN = new Stored("");
 
+        /** Stands for all databases and other catalogs' tables, since one has many names. */
+        public static final Stored ELSEWHERE = new Stored("elsewhere");
+
         public static List<Stored> among(Collection<Source> sources) {
             return sources.stream()
                     .filter(Stored.class::isInstance)

@@ -1,6 +1,5 @@
 package dev.ledgerline.spark;
 
-import dev.ledgerline.api.KnownBug;
 import static dev.ledgerline.spark.Jobs.assertRefused;
 import static dev.ledgerline.spark.Jobs.clientOf;
 import static dev.ledgerline.spark.Jobs.withSetting;
@@ -10,6 +9,7 @@ import static dev.ledgerline.spark.ReadsOfTheTargetTest.newTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ledgerline.api.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +39,8 @@ class CollectedValuesTest extends OnSpark {
                 "UPDATE %s SET id = 0 WHERE id > 7; false",
                 "MERGE INTO %s t USING (SELECT 7 id) s ON t.id > s.id WHEN MATCHED THEN DELETE; false"
             })
-    void aStatementTakesNoAppendedRowUntilTheProgramHasReadAgain(String statement, boolean hasVectors) throws Exception {
+    void aStatementTakesNoAppendedRowUntilTheProgramHasReadAgain(String statement, boolean hasVectors)
+            throws Exception {
         String table = serializable(hasVectors);
         assertThat(highest(table)).isEqualTo(7);
         appendOutside(table, 99, "d");

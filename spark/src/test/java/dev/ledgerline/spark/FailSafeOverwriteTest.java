@@ -121,11 +121,12 @@ class FailSafeOverwriteTest extends OnSpark {
     void everySpelling(Setting setting, Spelling spelling) throws Exception {
         SparkSessionExtensions extensions = new SparkSessionExtensions();
         SparkSession first = SparkCluster.newSession(spark, extensions);
-        SparkSession session = switch (setting) {
-            case AFTER_AN_ERROR -> spark.newSession();
-            case LATE_JAR_IN_A_SECOND_SESSION -> SparkCluster.newSession(spark, extensions);
-            case LATE_JAR, LATE_JAR_IN_A_BATCH -> first;
-        };
+        SparkSession session =
+                switch (setting) {
+                    case AFTER_AN_ERROR -> spark.newSession();
+                    case LATE_JAR_IN_A_SECOND_SESSION -> SparkCluster.newSession(spark, extensions);
+                    case LATE_JAR, LATE_JAR_IN_A_BATCH -> first;
+                };
         session.conf().set(SETTING, spelling.mode);
         session.sql("SELECT 1");
         SparkSession.setActiveSession(first);
@@ -158,7 +159,9 @@ class FailSafeOverwriteTest extends OnSpark {
                 .schema("id LONG")
                 .parquet(folder)
                 .writeStream()
-                .option("checkpointLocation", FOLDER.resolve(UUID.randomUUID().toString()).toString())
+                .option(
+                        "checkpointLocation",
+                        FOLDER.resolve(UUID.randomUUID().toString()).toString())
                 .trigger(Trigger.AvailableNow())
                 .foreachBatch((VoidFunction2<Dataset<Row>, Long>) (batch, number) -> write.in(session))
                 .start()
@@ -226,6 +229,21 @@ class FailSafeOverwriteTest extends OnSpark {
 
         writer(spark).option("replaceWhere", "DAY = 1 AND id > 0").saveAsTable("ledger." + table);
         assertThat(ids("ledger." + table)).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void noStatementIsCommittedInParts() {
+        sql("CREATE TABLE ledger.second_target (id INT)");
+        String first =
+                "FROM " + TABLE + " INSERT INTO ledger.second_target SELECT id INSERT INTO " + TABLE + " SELECT 4, day";
+
+        assertThatThrownBy(() -> sql(first + " INSERT INTO " + TABLE + " SELECT 5, day"))
+                .hasMessageContaining("UNION ALL");
+        assertThat(ids(TABLE)).isEqualTo(OLD);
+        assertThat(ids("ledger.second_target")).isEmpty();
+
+        sql(first);
+        assertThat(ids("ledger.second_target")).isEqualTo(OLD);
     }
 
     private static List<Integer> ids(String table) {

@@ -17,9 +17,6 @@ import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
-import scala.Option;
-import scala.collection.immutable.Map;
-import scala.collection.immutable.Map$;
 
 /** A session that gets the connector by {@code ADD JAR} lacks its extension until it uses its catalog. */
 class LateJarTest extends OnSpark {

@@ -1,8 +1,5 @@
 package dev.ledgerline.spark;
 
-import org.apache.spark.sql.SparkSessionExtensions;
-import scala.Option;
-import scala.collection.immutable.Map$;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,6 +7,9 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.SparkSessionExtensions;
+import scala.Option;
+import scala.collection.immutable.Map$;
 
 /** Starts Spark with two executor processes on loopback, from the jars that these tests run on. */
 final class SparkCluster {

@@ -14,9 +14,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import dev.ledgerline.spark.UntracedRowsTest.Trip;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SQLContext;
+import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.sources.BaseRelation;
+import org.apache.spark.sql.sources.CreatableRelationProvider;
+import org.apache.spark.sql.sources.RelationProvider;
+import org.apache.spark.sql.sources.TableScan;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,5 +230,105 @@ class StaleRowsTest extends OnSpark {
         mergeOutside(table, 9, "z");
 
         assertConflict(() -> loser.write().insertInto(table));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHEN MATCHED THEN UPDATE SET *", ""})
+    void aCopyThatTheProgramStoredByItselfUndoesNoDelete(String update) throws Exception {
+        String table = newTable();
+        String merge = "MERGE INTO %s t USING stored s ON t.id = s.id %s WHEN NOT MATCHED THEN INSERT *";
+        List<String> lines = spark.table(table).where("id <> 7").collectAsList().stream()
+                .map(row -> row.mkString(","))
+                .toList();
+        Path copy = Files.write(FOLDER.resolve(table + ".csv"), lines);
+        spark.read().schema("id INT, part STRING").csv(copy.toString()).createOrReplaceTempView("stored");
+        product.output("delete", clientOf(table).name(), "--where", "id = 3");
+
+        runOnceItSaysThatItsRowsArePlainValues(table, () -> sql(merge.formatted(table, update)));
+    }
+
+    @Test
+    void norDoesOneInAnotherSystem() throws Exception {
+        String table = newTable();
+        spark.table(table)
+                .where("id <> 7")
+                .write()
+                .format(Database.class.getName())
+                .save();
+        spark.read().format(Database.class.getName()).load().createOrReplaceTempView("stored");
+        product.output("delete", clientOf(table).name(), "--where", "id = 3");
+
+        assertRefused(
+                table,
+                () -> sql("MERGE INTO " + table + " t USING stored s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *"));
+    }
+
+    /** Plugs into Spark as JDBC does, and has the row 3. */
+    public static final class Database implements CreatableRelationProvider, RelationProvider {
+        @Override
+        public BaseRelation createRelation(
+                SQLContext context,
+                SaveMode mode,
+                scala.collection.immutable.Map<String, String> options,
+                Dataset<Row> rows) {
+            return new Stored();
+        }
+
+        @Override
+        public BaseRelation createRelation(SQLContext context, scala.collection.immutable.Map<String, String> options) {
+            return new Stored();
+        }
+    }
+
+    private static final class Stored extends BaseRelation implements TableScan {
+        @Override
+        public SQLContext sqlContext() {
+            return spark.sqlContext();
+        }
+
+        @Override
+        public StructType schema() {
+            return StructType.fromDDL("id INT, part STRING");
+        }
+
+        @Override
+        public RDD<Row> buildScan() {
+            return JavaSparkContext.fromSparkContext(spark.sparkContext())
+                    .parallelize(List.of(RowFactory.create(3, "c")))
+                    .rdd();
+        }
+    }
+
+    @Test
+    void toAClientOfSparkConnectAnotherIsAnotherWriter() {
+        String table = newTable();
+        SparkSession reader = spark.newSession();
+        SparkSession writer = spark.newSession();
+        Runnable delete = () -> reader.sql("DELETE FROM " + table + " WHERE id NOT IN (1, 3, 7)");
+        asClient(reader, () -> reader.table(table).collectAsList());
+        asClient(writer, () -> writer.sql("INSERT INTO " + table + " VALUES (9, 'z')"));
+
+        asClient(reader, () -> assertRefused(table, delete));
+        asClient(writer, () -> writer.table(table).collectAsList());
+        asClient(writer, () -> writer.sql("REFRESH TABLE " + table));
+        asClient(reader, () -> assertRefused(table, delete));
+
+        asClient(reader, () -> reader.table(table).collectAsList());
+        asClient(reader, delete);
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    /** As the server runs a request. */
+    private static void asClient(SparkSession session, Runnable request) {
+        String tag = "SparkConnect_OperationTag_User_u_Session_%d_Operation_%s"
+                .formatted(System.identityHashCode(session), UUID.randomUUID());
+        SparkSession.setActiveSession(session);
+        spark.sparkContext().addJobTag(tag);
+        try {
+            request.run();
+        } finally {
+            spark.sparkContext().removeJobTag(tag);
+            SparkSession.setActiveSession(spark);
+        }
     }
 }

@@ -111,13 +111,11 @@ class TeamsTest extends OnSpark {
                 assertThatThrownBy(() -> sql("DELETE FROM ledger.yard.crates")).hasMessageContaining("could be meant");
                 sql("USE ledger.yard");
                 assertThatThrownBy(() -> sql("DELETE FROM ledger.crates")).hasMessageContaining("could be meant");
-                Jobs.withSetting(
-                        "spark.ledgerline.readVersion.yard.crates",
-                        "none",
-                        () -> assertThatThrownBy(() -> sql("DELETE FROM crates"))
-                                .hasMessageContaining("Two settings"));
+                Jobs.withSetting("spark.ledgerline.readVersion.yard.crates", "none", () -> assertThatThrownBy(
+                                () -> sql("DELETE FROM crates"))
+                        .hasMessageContaining("Two settings"));
             });
-            withVersionOne("bins", () -> assertThatThrownBy(() -> sql("UPDATE bins SET id = 2"))
+            withVersionOne("bins", () -> assertThatThrownBy(() -> sql("INSERT OVERWRITE bins VALUES (2)"))
                     .hasMessageContaining("could be meant"));
         } finally {
             sql("USE spark_catalog", "DROP VIEW bins");

@@ -1,6 +1,5 @@
 package dev.ledgerline.spark.rules;
 
-import org.apache.spark.sql.connector.catalog.Identifier;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Namespaces;
 import dev.ledgerline.spark.LedgerlineCatalog;
@@ -10,6 +9,7 @@ import org.apache.spark.sql.catalyst.analysis.ResolvedTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.RenameTable;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.connector.catalog.Identifier;
 
 /**
  * An analyzer rule that spells out the new name of a RENAME TO. Spark does not resolve it, and loads a cached table
@@ -25,10 +25,15 @@ public final class NewNames extends Rule<LogicalPlan> {
         if (!(rename.child() instanceof ResolvedTable old && old.catalog() instanceof LedgerlineCatalog catalog)) {
             return rename;
         }
-        String name = meantBy(Trees.list(rename.newName()), catalog, old.identifier(), old.table().name());
+        String name = meantBy(
+                Trees.list(rename.newName()),
+                catalog,
+                old.identifier(),
+                old.table().name());
         List<String> parts = Namespaces.levelsOf(name);
         boolean isPlain = parts.size() == 1
-                ? old.identifier().namespace().length == 0 && !old.table().name().contains(".")
+                ? old.identifier().namespace().length == 0
+                        && !old.table().name().contains(".")
                 : Namespaces.isListed(name) && !parts.get(0).equalsIgnoreCase(catalog.name());
         return rename.copy(old, Trees.seq(isPlain ? parts : List.of(Namespaces.DEFAULT, name)), rename.isView());
     }

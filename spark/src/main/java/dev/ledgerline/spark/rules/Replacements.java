@@ -62,7 +62,7 @@ public final class Replacements {
 
     private static boolean isCalledBy(Class<?> writer, String method) {
         return StackWalker.getInstance()
-                .walk(calls -> calls.anyMatch(
-                        call -> call.getClassName().equals(writer.getName()) && call.getMethodName().equals(method)));
+                .walk(calls -> calls.anyMatch(call -> call.getClassName().equals(writer.getName())
+                        && call.getMethodName().equals(method)));
     }
 }

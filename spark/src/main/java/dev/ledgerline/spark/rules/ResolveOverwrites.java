@@ -5,7 +5,9 @@ import dev.ledgerline.spark.LedgerlineCatalog;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Options;
 import dev.ledgerline.spark.Trees;
+import dev.ledgerline.spark.write.Staged;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.spark.sql.SparkSession;
@@ -13,16 +15,15 @@ import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.parser.ParseException;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTableAsSelect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
 import org.apache.spark.sql.catalyst.plans.logical.ReplaceTableAsSelect;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
-import org.apache.spark.sql.catalyst.plans.logical.AppendData;
-import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
-import dev.ledgerline.spark.write.Staged;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
@@ -149,7 +150,7 @@ public final class ResolveOverwrites extends Rule<LogicalPlan> {
                         target.identifier(),
                         CaseInsensitiveStringMap.empty(),
                         target.timeTravelSpec()),
-                parsed(options.get(option)),
+                parsed(Objects.requireNonNull(options.get(option))),
                 write.query(),
                 without(options, option),
                 write.isByName(),

@@ -2,6 +2,7 @@ package dev.ledgerline.spark.transaction;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Source;
 import dev.ledgerline.spark.TableRef;
 import dev.ledgerline.spark.scan.FileGroups;
@@ -81,6 +82,20 @@ final class EarlierRows {
         }
         List<TableMemory.Held> looks = Provenance.memoryUpToNow(table).latestBehind(ANY_COLLECTED).stream()
                 .filter(held -> held.look().mayHaveGivenAnyOf(columns))
+                .toList();
+        return new EarlierRows(table, looks, List.of());
+    }
+
+    /** A program that has collected whole rows can have stored them by itself, where Spark saw no write. */
+    static EarlierRows behindUnseenCopies(LedgerlineTable target) {
+        TableRef table = target.ref();
+        List<Source.Stored> places = RunningStatement.foreignPlaces();
+        if (places.isEmpty() || Provenance.memoryUpToNow(table).copies().sawFilled(places)) {
+            return none(table);
+        }
+        List<String> columns = List.of(target.layout().schema().fieldNames());
+        List<TableMemory.Held> looks = Provenance.memory(table).latestBehind(ANY_COLLECTED).stream()
+                .filter(held -> columns.stream().allMatch(column -> held.look().mayHaveGivenAnyOf(Set.of(column))))
                 .toList();
         return new EarlierRows(table, looks, List.of());
     }

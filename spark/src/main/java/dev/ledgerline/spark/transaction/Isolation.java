@@ -2,15 +2,12 @@ package dev.ledgerline.spark.transaction;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableProperties;
-import dev.ledgerline.spark.LedgerlineCatalog;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.TableRef;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;

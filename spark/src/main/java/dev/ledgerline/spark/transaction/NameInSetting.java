@@ -11,8 +11,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.CatalogManager;
-import org.apache.spark.sql.connector.catalog.CatalogPlugin;
-import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.internal.SessionState;
@@ -47,13 +45,18 @@ record NameInSetting(String setting, String name) {
         if (meant.stream().anyMatch(meaning -> meaning.is(target))) {
             return true;
         } else if (meant.isEmpty()) {
-            throw LedgerlineException.badRequest("The setting " + setting
-                    + " names no table, so nothing was written. RESET it, and spell the name as `ledgerline tables` does.");
+            throw LedgerlineException.badRequest(
+                    "The setting " + setting
+                            + " names no table, so nothing was written. RESET it, and spell the name as `ledgerline tables` does.");
         } else if (name.equals(target.name()) || name.equals(Namespaces.shortName(target.name())) || isViewOf(target)) {
             // The program may have made the setting before its last USE.
             throw LedgerlineException.badRequest(
                     "The setting %s now means the table %s of %s, but could be meant for %s, so nothing was written. RESET it, and name the table with its catalog and namespace."
-                            .formatted(setting, meant.get(0).table, meant.get(0).catalog.name(), target.name()));
+                            .formatted(
+                                    setting,
+                                    meant.get(0).table,
+                                    meant.get(0).catalog.name(),
+                                    target.name()));
         }
         return false;
     }
@@ -68,24 +71,28 @@ record NameInSetting(String setting, String name) {
                 ? List.of(manager.currentNamespace())
                 : parts.subList(named.isPresent() ? 1 : 0, parts.size() - 1);
         return named.or(() -> catalogs()
-                        .filter(catalog -> catalog.name().equals(manager.currentCatalog().name()))
+                        .filter(catalog ->
+                                catalog.name().equals(manager.currentCatalog().name()))
                         .findFirst())
                 .map(catalog ->
                         new Meaning(catalog, Namespaces.resolve(levels, Namespaces.shortName(name), catalog::lists)));
     }
 
     private boolean isViewOf(TableRef target) {
-        return session().catalog().getTempView(name).exists(view -> Trees.withoutAliases(view.child())
-                        instanceof DataSourceV2Relation relation
-                && relation.table() instanceof LedgerlineTable table
-                && table.ref().isSameTable(target));
+        return session()
+                .catalog()
+                .getTempView(name)
+                .exists(view -> Trees.withoutAliases(view.child()) instanceof DataSourceV2Relation relation
+                        && relation.table() instanceof LedgerlineTable table
+                        && table.ref().isSameTable(target));
     }
 
     private static Stream<LedgerlineCatalog> catalogs() {
         return CollectionConverters.asJava(SQLConf.get().getAllConfs()).entrySet().stream()
                 .filter(setting -> setting.getKey().startsWith(CATALOGS)
                         && setting.getValue().equals(LedgerlineCatalog.class.getName()))
-                .map(setting -> session().catalogManager().catalog(setting.getKey().substring(CATALOGS.length())))
+                .map(setting ->
+                        session().catalogManager().catalog(setting.getKey().substring(CATALOGS.length())))
                 .map(LedgerlineCatalog.class::cast);
     }
 

@@ -12,7 +12,6 @@ import dev.ledgerline.spark.transaction.provenance.CachedQueries;
 import dev.ledgerline.spark.write.Effect;
 import dev.ledgerline.spark.write.Overwrite;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -40,6 +39,9 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         Read read =
                 read().map(all -> earlier.mayExist() ? all : all.byKeys(keys)).orElse(null);
         if (scan != null) {
+            if (table.insertOnlyMerge().isPresent()) {
+                requireUnchangedSinceUnseenCopy();
+            }
             earlier.requireUnchangedByOthers().requireUnrevised(FileGroups.ALL).letThrough();
         } else if (isolation.isSerializable()) {
             Read collected = earlier.requireNoInserts().orElse(null);
@@ -110,6 +112,9 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
             takenOut(target).requireUnwritten(files == null ? null : files.where());
         }
         EarlierRows earlier = earlierRows(target).requireUnchanged();
+        if (!operation.equals("delete")) {
+            requireUnchangedSinceUnseenCopy();
+        }
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
         if (!goesByKeys || !operation.equals("delete")) {
             earlier.requireUnrevised(
@@ -187,6 +192,12 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
                 .map(read -> new Read(versions.oldest(), versions.newest(), read.where()));
     }
 
+    private void requireUnchangedSinceUnseenCopy() {
+        if (isolation.followsEarlierReads()) {
+            EarlierRows.behindUnseenCopies(table).requireUnchangedByOthers();
+        }
+    }
+
     private EarlierRows earlierRows(TableRef version) {
         return isolation.followsEarlierReads() ? EarlierRows.behindSources(version) : EarlierRows.none(version);
     }
@@ -197,7 +208,9 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
 
     /** Its rows may be another program's copy. This is no conflict, since a retry would fare no better. */
     private void requireVersionIfSerializable(String statement) {
-        if (Isolation.isSerializable(table) && isolation.followsEarlierReads() && !RunningStatement.readsOnly(table.ref())) {
+        if (Isolation.isSerializable(table)
+                && isolation.followsEarlierReads()
+                && !RunningStatement.readsOnly(table.ref())) {
             throw LedgerlineException.badRequest(table.name() + " is serializable, so " + statement
                     + " from other sources must state the version that its rows were made from. Nothing was committed. If they were not"
                     + " made from the table, " + Isolation.howToState("none", table.ref())

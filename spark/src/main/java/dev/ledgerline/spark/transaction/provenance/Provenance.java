@@ -52,6 +52,7 @@ import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.datasources.FileScanRDD;
+import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -92,7 +93,7 @@ public final class Provenance extends SparkListener {
         }
     }
 
-    private final Map<Source.Stored, TableMemory> memories = new ConcurrentHashMap<>();
+    private final Programs programs = new Programs();
     private final Map<Integer, Set<Source>> sourcesByRdd = new ConcurrentHashMap<>();
 
     private final CachedQueries caches = new CachedQueries();
@@ -129,7 +130,8 @@ public final class Provenance extends SparkListener {
     }
 
     public static TableMemory memory(TableRef table) {
-        return of(SparkSession.active().sparkContext()).memoryOf(table);
+        SparkSession session = SparkSession.active();
+        return of(session.sparkContext()).programs.running(session).memoryOf(table);
     }
 
     /** With every read that has ended, and that of the micro-batch whose code runs on this thread. */
@@ -146,10 +148,6 @@ public final class Provenance extends SparkListener {
         return memory;
     }
 
-    private TableMemory memoryOf(TableRef table) {
-        return memories.computeIfAbsent(Places.of(table), unused -> new TableMemory());
-    }
-
     private static synchronized Provenance of(SparkContext spark) {
         return LISTENING.computeIfAbsent(spark, unused -> {
             Provenance listener = new Provenance();
@@ -163,7 +161,7 @@ public final class Provenance extends SparkListener {
     public static Set<Source> of(QueryExecution query, TableRef target) {
         SparkContext spark = query.sparkSession().sparkContext();
         Provenance known = of(spark);
-        if (known.memoryOf(target).isScanned()
+        if (known.programs.running(query.sparkSession()).memoryOf(target).isScanned()
                 && (readsRdds(query)
                         || Trees.nodes(query.normalized(), LeafNode.class).stream()
                                 .anyMatch(Provenance::isFromProgram))) {
@@ -360,7 +358,7 @@ public final class Provenance extends SparkListener {
         for (Source source : sources) {
             if (source instanceof TableRef table && !table.isTimeTravel()) {
                 for (Source.Way way : Source.Way.values()) {
-                    memoryOf(table).add(Look.unannounced(way, table.version(), null, null));
+                    programs.application().memoryOf(table).add(Look.unannounced(way, table.version(), null, null));
                 }
             }
         }
@@ -372,6 +370,7 @@ public final class Provenance extends SparkListener {
             mark.heard().countDown();
         } else if (event instanceof SparkListenerSQLExecutionEnd end) {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
+            Program program = programs.of(end.qe().sparkSession());
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
                 note(
@@ -384,13 +383,14 @@ public final class Provenance extends SparkListener {
                     Places.writtenBy(step).ifPresent(destination -> noteCopies(end, step, destination));
                     Variables.setBy(end.qe(), step)
                             .forEach(variable -> noteCopies(end, step, new Places.Destination(variable, true)));
-                    Places.emptiedBy(step).ifPresent(place -> memories.values()
-                            .forEach(memory -> memory.copies().emptied(place)));
+                    Places.emptiedBy(step)
+                            .ifPresent(place -> program.memories().values().forEach(memory -> memory.copies()
+                                    .emptied(place)));
                 }
             }
             if (end.executionFailure().isEmpty() && end.qe() instanceof IncrementalExecution batch) {
                 for (TableRef read : streamedBy(batch)) {
-                    memoryOf(read).copies().streamed(batch.queryId(), filledBy(batch, read), read.version());
+                    program.memoryOf(read).copies().streamed(batch.queryId(), filledBy(batch, read), read.version());
                 }
                 filledByBatch.remove(batch.queryId().toString());
             }
@@ -398,9 +398,9 @@ public final class Provenance extends SparkListener {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
                 for (Source source : handedOver(end)) {
                     if (source instanceof TableRef table) {
-                        memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
+                        program.memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
                     } else if (source instanceof Source.Stored place) {
-                        memories.values().forEach(memory -> memory.collectedFrom(place));
+                        program.memories().values().forEach(memory -> memory.collectedFrom(place));
                     }
                 }
             }
@@ -409,7 +409,10 @@ public final class Provenance extends SparkListener {
     }
 
     private void noteCopies(SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
-        Set<Source> sources = sourcesOf(end.qe(), write);
+        Program program = programs.of(end.qe().sparkSession());
+        // Such a command keeps its query out of its children.
+        Set<Source> sources =
+                sourcesOf(end.qe(), write instanceof SaveIntoDataSourceCommand save ? save.query() : write);
         List<Source.Stored> from = Source.Stored.among(sources);
         List<Source.Untraced> frames = sources.stream()
                 .flatMap(source -> source instanceof Source.Untraced rows && rows.way() == Source.Way.DRIVER
@@ -422,7 +425,7 @@ public final class Provenance extends SparkListener {
                     .computeIfAbsent(stream, unused -> ConcurrentHashMap.newKeySet())
                     .add(destination.place());
         }
-        memories.forEach((table, memory) -> {
+        program.memories().forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
                 memory.copies().passedOn(from, destination);
                 memory.stored(frames, destination.place());
@@ -432,7 +435,7 @@ public final class Provenance extends SparkListener {
             if (!Places.of(table).equals(destination.place())) {
                 // A condition on an earlier version may name other columns.
                 String where = table.isTimeTravel() ? null : Scans.where(end.qe(), table);
-                memoryOf(table)
+                program.memoryOf(table)
                         .copies()
                         .made(destination.place(), Look.unannounced(Source.Way.DRIVER, table.version(), where, null));
             }

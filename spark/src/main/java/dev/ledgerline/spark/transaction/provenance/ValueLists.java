@@ -1,17 +1,12 @@
 package dev.ledgerline.spark.transaction.provenance;
 
-import dev.ledgerline.spark.Source;
 import dev.ledgerline.spark.Trees;
-import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.In;
 import org.apache.spark.sql.catalyst.expressions.InSet;
 import org.apache.spark.sql.catalyst.expressions.Not;
-import org.apache.spark.sql.catalyst.plans.logical.Filter;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 
 /** Finds the columns that a condition tests against a list of values, which the program may have collected. */
 public final class ValueLists {
