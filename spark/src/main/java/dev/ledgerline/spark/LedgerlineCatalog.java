@@ -268,10 +268,15 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
 
     @Override
     public StagedTable stageCreateOrReplace(Identifier table, TableInfo info) {
-        try {
-            return tableExists(table) ? stageReplace(table, info) : stageCreate(table, info);
-        } catch (NoSuchTableException | TableAlreadyExistsException raced) {
-            return stageCreateOrReplace(table, info);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return tableExists(table) ? stageReplace(table, info) : stageCreate(table, info);
+            } catch (NoSuchTableException | TableAlreadyExistsException raced) {
+                if (attempt == ATTEMPTS) {
+                    throw new LedgerlineException(
+                            ErrorCode.BUSY, table + " keeps being created and dropped. Nothing was written.", raced);
+                }
+            }
         }
     }
 

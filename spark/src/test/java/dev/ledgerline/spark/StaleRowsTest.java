@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
@@ -26,6 +27,7 @@ import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SQLContext;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan$;
 import org.apache.spark.sql.sources.BaseRelation;
 import org.apache.spark.sql.sources.CreatableRelationProvider;
 import org.apache.spark.sql.sources.RelationProvider;
@@ -316,6 +318,27 @@ class StaleRowsTest extends OnSpark {
         asClient(reader, () -> reader.table(table).collectAsList());
         asClient(reader, delete);
         assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @Test
+    void aClientsOldFrameStaysOldWhenItIsSentAgain() throws Exception {
+        String table = newTable();
+        SparkSession session = spark.newSession();
+        LongConsumer overwriteFromPlan = number -> asClient(session, () -> {
+            Dataset<Row> sent = session.createDataFrame(
+                    List.of(RowFactory.create(1, "a")), session.table(table).schema());
+            sent.queryExecution().analyzed().setTagValue(LogicalPlan$.MODULE$.PLAN_ID_TAG(), number);
+            overwrite(table, sent);
+        });
+        asClient(session, () -> session.table(table).collectAsList());
+        appendOutside(table, 9, "z");
+        assertRefused(table, () -> overwriteFromPlan.accept(2));
+
+        asClient(session, () -> session.table(table).collectAsList());
+
+        assertRefused(table, () -> overwriteFromPlan.accept(2));
+        overwriteFromPlan.accept(4);
+        assertThat(ids(table)).containsExactly(1);
     }
 
     /** As the server runs a request. */

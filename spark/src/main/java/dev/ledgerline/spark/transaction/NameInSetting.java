@@ -9,6 +9,8 @@ import dev.ledgerline.spark.Trees;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.CatalogManager;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -79,12 +81,17 @@ record NameInSetting(String setting, String name) {
     }
 
     private boolean isViewOf(TableRef target) {
-        return session()
-                .catalog()
-                .getTempView(name)
-                .exists(view -> Trees.withoutAliases(view.child()) instanceof DataSourceV2Relation relation
-                        && relation.table() instanceof LedgerlineTable table
-                        && table.ref().isSameTable(target));
+        if (session().catalog().getRawTempView(name).isEmpty()) {
+            return false;
+        }
+        LogicalPlan named = SparkSession.active()
+                .table(LedgerlineTable.quoted(name))
+                .queryExecution()
+                .analyzed();
+        return Trees.withoutAliases(named) instanceof View view
+                && Trees.withoutAliases(view.child()) instanceof DataSourceV2Relation relation
+                && relation.table() instanceof LedgerlineTable table
+                && table.ref().isSameTable(target);
     }
 
     private static Stream<LedgerlineCatalog> catalogs() {

@@ -111,6 +111,7 @@ public final class Provenance extends SparkListener {
 
     /** Comes before any scan of the table. One that is planned outside an execution will end unannounced. */
     public static void watch(TableRef table, @Nullable String where, @Nullable Set<String> columns) {
+        RunningStatement.find().ifPresent(statement -> running().frames().note(statement.logical()));
         TableMemory memory = memory(table);
         memory.scanning(
                 table.version(), Source.Way.DRIVER, NamedExpression.newExprId().id());
@@ -130,8 +131,12 @@ public final class Provenance extends SparkListener {
     }
 
     public static TableMemory memory(TableRef table) {
+        return running().memoryOf(table);
+    }
+
+    private static Program running() {
         SparkSession session = SparkSession.active();
-        return of(session.sparkContext()).programs.running(session).memoryOf(table);
+        return of(session.sparkContext()).programs.running(session);
     }
 
     /** With every read that has ended, and that of the micro-batch whose code runs on this thread. */
@@ -161,13 +166,16 @@ public final class Provenance extends SparkListener {
     public static Set<Source> of(QueryExecution query, TableRef target) {
         SparkContext spark = query.sparkSession().sparkContext();
         Provenance known = of(spark);
-        if (known.programs.running(query.sparkSession()).memoryOf(target).isScanned()
+        Program program = known.programs.running(query.sparkSession());
+        if (program.memoryOf(target).isScanned()
                 && (readsRdds(query)
                         || Trees.nodes(query.normalized(), LeafNode.class).stream()
                                 .anyMatch(Provenance::isFromProgram))) {
             catchUp(spark);
         }
-        return known.sourcesOf(query, query.normalized());
+        Set<Source> sources = known.sourcesOf(query, query.normalized());
+        sources.addAll(program.frames().framesIn(query.analyzed()));
+        return sources;
     }
 
     /** With time travel, as the version that was then the newest. */
@@ -179,7 +187,7 @@ public final class Provenance extends SparkListener {
     }
 
     /** The VALUES of a statement have a line in its text. */
-    private static boolean isFromProgram(LeafNode leaf) {
+    static boolean isFromProgram(LeafNode leaf) {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
     }
 
