@@ -20,7 +20,7 @@ public final class AvroDeflate extends CodecFactory {
                 ByteArrayOutputStream compressed = new ByteArrayOutputStream();
                 Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
                 try (OutputStream out = new DeflaterOutputStream(compressed, deflater, 8 << 10)) {
-                    out.write(block.array(), computeOffset(block), block.remaining());
+                    out.write(block.array(), block.arrayOffset() + block.position(), block.remaining());
                 } finally {
                     deflater.end();
                 }
