@@ -10,9 +10,12 @@ A commit could name a file that was not stored. Each way of losing one had its o
 The property `requireFiles` says so, and every new table states it: `true`, unless its definition or its coordinator's `--require-files` says `false`. Tables that `append`, the imports and Spark create always say `true`.
 Unsetting it gives `true`. The hash of a create's key is taken before the default is filled in, so a repeat is known by a coordinator with another default.
 
-A table of an earlier release is settled by its first commit that names a file (`EarlierTable`). That commit carries the new definition, so no version number moves, and release 0.5.0 reads it as any other.
-It gets `false` only if it has entries and none of 128 has a file. A wrong `true` is a refusal that names its remedy, and a wrong `false` a silent loss. So one file is enough, where 0.5.0 asked for most, and a look that is denied counts as a file.
-A table with 100 properties has no room, and is sampled once in each term.
+A table of an earlier release is settled by its first commit that adds a file (`EarlierTable`). That commit carries the new definition, so no version number moves, and release 0.5.0 reads it as any other.
+It gets `false` only if that commit lacks a file, and the table has entries of which none of 128 has one. A wrong `true` is a refusal that names its remedy, and a wrong `false` a silent loss. So one file is enough, where 0.5.0 asked for most. While the store denies the look, such a table takes commits as it did, and stays unsettled.
+A table with 100 properties has no room, and is sampled for each absent file. A table that is created to be filled is settled so too, since Spark's bundle of 0.5.0 knows it by an equal definition.
+
+A model tester broke the first version in four ways. It kept its sample for the term and logged it with any commit, so a folder that was away for a moment, or the removal of lost files, gave `false` for good.
+Filling the default into every create sent 0.5.0's `CREATE OR REPLACE` into a loop. A denied look did not name the remedy. And a merge's second look was a sample of 1,024 everywhere.
 
 ### What 0.5.0 did, and why it went
 
@@ -28,10 +31,11 @@ Every added file is looked for once, before the commit's turn (`RequiredFiles`, 
 
 1. Ledgerline's writers, which looked anyway, and say so in a header. Above 64 files they sample, and so say nothing. Nor does one that may not read the folder.
 2. On S3, the coordinator that receives a commit of up to 32 files, beside its look-ups (`EarlyFileSearch`). That saves no round trip, but spreads the requests. It waits 400 ms at most, since it may be cut off from the store.
-3. The coordinator that receives a merge's result. The stored result says whether all were found. If one does not, the commit looks for all of the merge's files.
+3. On S3, the coordinator that receives a merge's result. The stored result says whether all were found. If one does not, the commit looks for all of the merge's files.
 4. The sequencer, which alone refuses.
 
-A result may be an hour old, so the merge's commit looks again for 1,024 of the files, evenly spread by path. A smaller merge loses nothing by the early look. In a larger one, a few files that are deleted by hand after their result go unnoticed, as they would just after the commit.
+A result may be an hour old, so the merge's commit looks again: for all files in a directory, which gets no early look, and in a bucket for all that listings settle and 10,000 of the others.
+So in a bucket, a merge of over 10,000 scattered files can miss one that is deleted after its result. Asking for each of 2M would take half an hour, by when the first answers would be as old.
 
 Up to 32 paths take one round trip: one short listing if they are neighbours, and else a hedged HEAD each. After a listing in vain, 200 commits go without. Above 256, the runs are merged by path and each folder is listed, as [bulk work](bugs/look-for-files-stalled-other-merges.md). A path that a listing lacks is asked for once more.
 

@@ -11,6 +11,6 @@ Fixed.
 **Fix.** A merge's files are [looked for as its results arrive](../required-files.md#the-look), and any look for over 256 files is bulk work. That alone would queue other bulk calls behind hundreds, and starve upkeep, which comes after them.
 So each table's first few calls of a lower class may pass that class's limit, by an eighth of the connections (`Connections`).
 
-**Cost.** A result is answered only once its files are found: one listing for each thousand neighbours, or a request for each scattered file. The commit asks for 1,024 at most.
+**Cost.** A result is answered only once its files are found: one listing for each thousand neighbours, or a request for each scattered file. The commit lists again, and asks for 10,000 scattered files at most.
 
-**Test.** `ConnectionsTest`, and `RequiredFilesTest.manyFilesAreLookedForAsBulkWork` and `aLargeMergeIsLookedForAsItsResultsArriveAndOnlySampledAtItsCommit`.
+**Test.** `ConnectionsTest`, and `RequiredFilesTest.manyFilesAreLookedForAsBulkWork` and `scatteredFilesInABucketAreLookedForAsResultsArriveAndSampledAtTheCommit`.

@@ -167,9 +167,11 @@ public final class Ledger implements AutoCloseable {
         Platform platform = resources.platform();
         String request = "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8);
         String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
+        // Spark's bundle of 0.5.0 knows a table that it is to fill by an equal definition. Its first commit settles
+        // that one.
+        TableDefinition stored = mark.isEmpty() ? definition.requiringFiles(requiresFiles) : definition;
         String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
-        String id = names.create(
-                names.keyOf(requireName(name), request, key), fresh, definition.requiringFiles(requiresFiles));
+        String id = names.create(names.keyOf(requireName(name), request, key), fresh, stored);
         return new Table(name, id, null, finder, names);
     }
 

@@ -292,7 +292,7 @@ class BackupTest {
         addMany(12_000);
         node.backup();
         if (isRemote) {
-            site.store.setClock(site.clock::nowMillis);
+            node.store.dateListings();
             node.store.moveFarAway();
         }
         List<String> copies = site.names("backups/t/data/");

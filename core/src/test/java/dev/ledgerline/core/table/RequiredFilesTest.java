@@ -10,6 +10,7 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
+import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.cluster.Peers;
@@ -19,6 +20,7 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.MemoryStore;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -30,9 +32,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -200,39 +204,72 @@ class RequiredFilesTest {
     }
 
     @Test
-    void aLargeMergeIsLookedForAsItsResultsArriveAndOnlySampledAtItsCommit() {
-        Merges merges = node.table().merges();
-        String merge = merges.open(MergeRequest.of("FALSE", 2)).id();
-        List<StoreStep> steps = node.store.recordSteps();
-        for (int task = 0; task < 2; task++) {
-            store(adds("m" + task + "-", 3000));
-            node.handIn(merge, task, adds("m" + task + "-", 3000));
-        }
-        assertThat(looksAt("m", steps)).hasSize(6000);
-        steps.clear();
-
-        assertThat(merges.commit(merge)).isEqualTo(1);
-
-        assertThat(looksAt("m", steps)).hasSize(1024);
-    }
-
-    @ParameterizedTest(name = "lost before its result: {0}")
-    @ValueSource(booleans = {true, false})
-    void aLargeMergeThatLacksFilesIsRefused(boolean isBefore) {
+    void scatteredFilesInABucketAreLookedForAsResultsArriveAndSampledAtTheCommit() {
+        node.store.moveFarAway();
         Merges merges = node.table().merges();
         String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
-        Edit result = adds("m", 5000);
+        Edit result = new Edit(
+                IntStream.range(0, 12_000).boxed().collect(Collectors.toMap(i -> "m" + i + "/file", i -> 1L)),
+                Set.of());
         store(result);
-        Runnable loss = () -> cluster.store.delete(IntStream.range(2340, isBefore ? 2341 : 2350)
-                .mapToObj(i -> cluster.dataFile("m" + i))
-                .toList());
+        AtomicInteger looks = new AtomicInteger();
+        node.store.onEveryStep(
+                step -> looks.addAndGet(step.kind() == Kind.READ && step.name().endsWith("/file") ? 1 : 0));
+
+        node.handIn(merge, 0, result);
+        assertThat(looks.getAndSet(0)).isEqualTo(12_000);
+
+        assertThat(merges.commit(merge)).isEqualTo(1);
+        assertThat(looks).hasValue(6000);
+    }
+
+    @ParameterizedTest(name = "in a bucket: {0}, lost before its result: {1}")
+    @CsvSource({"false,false", "true,false", "true,true"})
+    void aLargeMergeThatLacksOneFileIsRefused(boolean isRemote, boolean isBefore) {
+        if (isRemote) {
+            node.store.dateListings();
+            node.store.moveFarAway();
+        }
+        Merges merges = node.table().merges();
+        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
+        store(adds("m", 12_000));
+        Runnable loss = () -> cluster.store.delete(List.of(cluster.dataFile("m1")));
         if (isBefore) {
             loss.run();
         }
-        node.handIn(merge, 0, result);
+        node.handIn(merge, 0, adds("m", 12_000));
         loss.run();
 
-        assertRefused(ErrorCode.CONFLICT, () -> merges.commit(merge)).hasMessageContaining("'m234");
+        assertLacks("m1", () -> merges.commit(merge));
+    }
+
+    @Test
+    void aNameThatNoStoredFileCanHaveIsAbsent() {
+        assertLacks(".ledgerline-tmp-x", () -> send(Edit.add(".ledgerline-tmp-x", SIZE)));
+    }
+
+    @Test
+    void aLookThatIsDeniedNamesTheWayOnAndSettlesNoEarlierReleasesTable() {
+        node.store.onEveryStep(step -> {
+            if (step.name().equals("t/x")) {
+                throw new StoreException("Denied.", null, StoreException.Kind.DENIED);
+            }
+        });
+
+        assertRefused(ErrorCode.BUSY, () -> send(Edit.add("x", SIZE))).hasMessageContaining("requireFiles=false");
+
+        append(1);
+        unsettle();
+        assertThat(send(Edit.add("x", SIZE))).isEqualTo(3);
+        assertThat(stated()).isNull();
+    }
+
+    @Test
+    void aTableThatIsToBeFilledKeepsItsDefinitionUntilItsFirstCommit() {
+        Table table = node.ledger.create("filled", TableFixture.DEFINITION, TableInfo.AWAITS_ROWS + "key");
+
+        assertThat(table.describe(At.newest()).definition()).isEqualTo(TableFixture.DEFINITION);
+        assertLacks("x", () -> TableFixture.commit(table, Edit.add("x", SIZE), true, CommitOptions.NONE));
     }
 
     @Test
@@ -322,22 +359,26 @@ class RequiredFilesTest {
             assertLacks("x", () -> send(Edit.add("x", SIZE)));
         }
 
-        commit(Edit.add("next", SIZE));
+        store(adds("next", needsFiles ? 1 : 0));
+        send(adds("next", 1));
 
         assertThat(node.version()).isEqualTo(version + 1);
         assertThat(stated()).isEqualTo(Boolean.toString(needsFiles));
     }
 
     @Test
-    void anEarlierReleasesTableOfEntriesAloneIsSettledBeforeItIsEmptied() {
-        state("false");
-        cluster.store.create(cluster.dataFile("stand-in"), ByteBuffer.allocate(0));
-        send(Edit.add("stand-in", SIZE));
+    void neitherTheRemovalOfLostFilesNorARefusedCommitSettlesItAsFalse() {
+        append(3);
         unsettle();
+        cluster.store.delete(
+                Stream.of("file-1", "file-2", "file-3").map(cluster::dataFile).toList());
+        send(Edit.remove("file-1"));
+        assertRefused(ErrorCode.CONFLICT, () -> node.send(Edit.add("x", SIZE), CommitOptions.NONE.withVersion(1L)));
 
-        send(Edit.remove("stand-in"));
+        store(Edit.add("file-2", SIZE));
 
-        assertThat(stated()).isEqualTo("false");
+        assertLacks("y", () -> send(Edit.add("y", SIZE)));
+        assertThat(stated()).isNull();
     }
 
     @Test

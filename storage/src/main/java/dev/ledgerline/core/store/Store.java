@@ -202,7 +202,7 @@ public interface Store {
         return null;
     }
 
-    /** False only if the store is known to have no limit on its room. Does no I/O, and assumes the worst before {@link #tryOut}. */
+    /** False only if the store is known to have no limit on its room. Does no I/O, and is known after a create. */
     default boolean canFill() {
         return true;
     }
@@ -229,7 +229,7 @@ public interface Store {
 
     /**
      * Zero, unless this store cannot tell a {@linkplain #prepareDelete prepared} delete's objects from later ones. Then the
-     * delete expires this long after it was prepared. Does no I/O, and is known after a create.
+     * delete expires this long after it was prepared. Does no I/O, and assumes the worst before {@link #tryOut}.
      */
     default Duration deletesExpireAfter() {
         return Duration.ZERO;

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's view of a store that fails on cue. Every call passes through {@linkplain StoreStep steps}, and a fault
@@ -63,6 +64,7 @@ public final class FaultyStore implements Store {
     public record Copy(StoreStep request, Runnable landing) {}
 
     private final Disk disk;
+    private volatile boolean datesListings;
     private final int powerCutsAtStart;
     private final List<Consumer<StoreStep>> hooks = new CopyOnWriteArrayList<>();
     private volatile Predicate<StoreStep> isDoubled = step -> false;
@@ -416,6 +418,21 @@ public final class FaultyStore implements Store {
                     ? OptionalLong.empty()
                     : disk.dates.getOrDefault(name, OptionalLong.empty());
         }
+    }
+
+    /** From now on this process's listings tell dates and sizes, as a bucket's do. */
+    public void dateListings() {
+        datesListings = true;
+    }
+
+    @Override
+    public @Nullable List<Dated> listDated(String prefix, String startAfter, int limit) {
+        return !datesListings
+                ? null
+                : list(prefix, startAfter, limit).stream()
+                        .map(name -> new Dated(
+                                name, OptionalLong.of(0), null, objects().size(name)))
+                        .toList();
     }
 
     /** Dates every object anew, as copying the store does. */

@@ -58,20 +58,14 @@ public final class LiveSample {
         return sample;
     }
 
-    /** Up to {@code count} of the numbers below {@code rows}, with the first and the last. */
-    public static RoaringBitmap spread(int rows, int count) {
-        RoaringBitmap chosen = new RoaringBitmap();
-        for (int i = 0; rows > 0 && i < count; i++) {
-            chosen.add((int) ((rows - 1L) * i / Math.max(1, count - 1)));
-        }
-        return chosen;
-    }
-
     private static List<File> of(MaskedRun run, int count) {
         RoaringBitmap live = RoaringBitmap.bitmapOfRange(0, run.run().rows());
         run.dead().removeFrom(live);
+        long rows = live.getLongCardinality();
         RoaringBitmap chosen = new RoaringBitmap();
-        spread(live.getCardinality(), count).forEach((int rank) -> chosen.add(live.select(rank)));
+        for (int i = 0; rows > 0 && i < count; i++) {
+            chosen.add(live.select((int) ((rows - 1) * i / Math.max(1, count - 1))));
+        }
         List<File> sample = new ArrayList<>();
         for (EntryCursor entry = run.run().entries(chosen); entry.advance(); ) {
             sample.add(new File(entry.path(), entry.size(), (entry.flags() & RowBatch.EXTERNAL) != 0));

@@ -7,41 +7,47 @@ import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Finds out whether a table needs its files, if an earlier release created it without saying so. It takes one sample, and
- * the next commit logs the verdict. Thread-safe.
- */
+/** Tells a table of entries alone, if an earlier release created it without saying whether it needs files. Thread-safe. */
 final class EarlierTable {
+    private static final Logger LOG = LoggerFactory.getLogger(EarlierTable.class);
     private static final int SAMPLED_FILES = 128;
 
     private final TableLog table;
     private final Lock sampling;
-    private volatile @Nullable Boolean verdict;
+    private final AtomicLong samples = new AtomicLong();
+    private boolean verdict;
 
     EarlierTable(TableLog table) {
         this.table = table;
         this.sampling = table.storage().platform().newLock();
     }
 
-    /** False only if the table has entries, and none of the sampled ones has a file. A backlog of commits shares the sample. */
+    /**
+     * False only if the table has entries, and none of the sampled ones has a file. Only those who wait for a sample share it,
+     * since a folder that was away may be back.
+     */
     boolean hasFiles(TableState state) {
-        Boolean known = verdict;
-        if (known != null) {
-            return known;
-        } else if (!sampling.tryLock()) {
+        long before = samples.get();
+        if (!sampling.tryLock()) {
             StoreWaits.announce();
             LockWaits.await(sampling, "looking for the table's files");
         }
         try {
-            known = verdict;
-            if (known == null) {
-                known = state.definition().root() != null || mayHaveFiles(state);
-                verdict = known;
+            if (samples.get() == before) {
+                verdict = state.definition().root() != null || mayHaveFiles(state);
+                samples.incrementAndGet();
+                if (!verdict) {
+                    LOG.warn(
+                            "No sampled entry of {} has a file, so it is taken for a table with requireFiles=false.",
+                            table.name());
+                }
             }
-            return known;
+            return verdict;
         } finally {
             sampling.unlock();
         }

@@ -16,10 +16,9 @@ import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +57,23 @@ final class FileSearch {
 
     private final Storage storage;
     private final Store folder;
+    private final long stride;
+    private final AtomicLong scattered = new AtomicLong();
     private final AtomicLong unlistedSearches = new AtomicLong();
 
     FileSearch(Storage storage, Store folder) {
+        this(storage, folder, 1);
+    }
+
+    private FileSearch(Storage storage, Store folder, long stride) {
         this.storage = storage;
         this.folder = folder;
+        this.stride = stride;
+    }
+
+    /** For files that have been found before. It samples those in a bucket that are too scattered for any listing. */
+    FileSearch askingForOneIn(long many) {
+        return new FileSearch(storage, folder, folder.isRemote() ? many : 1);
     }
 
     /** The path of an entry without a file, or null if each has one. Those under an imported root are passed over. */
@@ -109,7 +120,7 @@ final class FileSearch {
         for (long bytes = 0; bytes < mostBytes && entries.advance(); ) {
             EntryCursor entry = entries.cursor();
             String path = entry.path();
-            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(path)) {
+            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && (Names.isValid(path) || path.contains(Names.TEMPORARY))) {
                 paths.add(path);
                 bytes += entry.pathLength() + OVERHEAD_BYTES_PER_PATH;
             }
@@ -174,7 +185,7 @@ final class FileSearch {
     /** A store does not follow a symbolic link, but readers may. */
     private boolean isAbsent(String path) {
         try {
-            return folder.size(path) < 0;
+            return !Names.isValid(path) || folder.size(path) < 0;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.FORBIDDEN) {
                 return false;
@@ -196,11 +207,12 @@ final class FileSearch {
 
     /** A listing that lacks a path has not the last word, since one that goes astray would refuse a commit for good. */
     private @Nullable String listFor(List<String> group) {
-        Set<String> listed = new HashSet<>();
-        if (folder.isRemote()) {
-            ListedDates.of(group, folder).values().forEach(found -> found.ifPresent(file -> listed.add(file.name())));
-        }
-        return askForEach(group.stream().filter(path -> !listed.contains(path)).toList());
+        Map<String, Optional<Store.Dated>> listed = folder.isRemote() ? ListedDates.of(group, folder) : Map.of();
+        return askForEach(group.stream()
+                .filter(path -> listed.containsKey(path)
+                        ? listed.getOrDefault(path, Optional.empty()).isEmpty()
+                        : scattered.getAndIncrement() % stride == 0)
+                .toList());
     }
 
     /** Neighbours in one folder. */

@@ -28,7 +28,7 @@ final class LostFiles {
     String anyIn(List<RunRef> adds, TableState head) {
         List<RunRef> unseen =
                 adds.stream().filter(run -> !whole.contains(run.id())).toList();
-        if (unseen.isEmpty() || !table.dataFiles().keepsVersions() || !required.areRequiredIn(head)) {
+        if (unseen.isEmpty() || !table.dataFiles().keepsVersions() || !RequiredFiles.mayBeRequiredIn(head)) {
             return null;
         }
         String lost = new FileSearch(table.storage(), table.dataFiles())
@@ -36,6 +36,6 @@ final class LostFiles {
         if (lost == null) {
             unseen.forEach(run -> whole.add(run.id()));
         }
-        return lost;
+        return lost != null && required.areRequiredIn(head) ? lost : null;
     }
 }

@@ -3,15 +3,14 @@ package dev.ledgerline.core.write.commit;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.log.FilesFound;
-import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.StoreWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
+import dev.ledgerline.core.store.StoreException;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * TableProperties#REQUIRE_FILES} set to {@code false}. Thread-safe.
  */
 public final class RequiredFiles {
-    /** So many of the files that were found as a merge's results arrived are looked for again at its commit. */
-    private static final int FILES_SOUGHT_AGAIN = 1024;
+    /** Of the files in a bucket that were found as a merge's results arrived, so many get a request each at its commit. */
+    private static final int FILES_ASKED_FOR_AGAIN = 10_000;
 
     private final TableLog table;
     private final Storage storage;
@@ -38,14 +37,14 @@ public final class RequiredFiles {
 
     /** A look that has begun. */
     interface Look {
-        /** For a write that names no file. It settles nothing. */
+        /** For a write that adds no file. It settles nothing. */
         Look NONE = () -> new Result(null, null, null);
 
         Result await();
     }
 
     /**
-     * @param isRequired whether the table needed files when the look began, if that was asked
+     * @param isRequired whether the table needs files, if the look has shown that
      * @param objection why the change cannot be committed, if it cannot
      * @param found otherwise, which files it is known to have
      */
@@ -71,19 +70,17 @@ public final class RequiredFiles {
     }
 
     Look begin(CommitRequest request, TableState state) {
-        Boolean stated = statedIn(state);
-        boolean isMerge = request.write().merge() != null;
-        if (request.change().addCount() + request.change().removeCount() == 0) {
+        if (request.change().addCount() == 0 || !mayBeRequiredIn(state)) {
             return Look.NONE;
-        } else if (stated != null && (!stated || (!isMerge && !mayNeedLook(request, state)))) {
-            Result known = lookFor(request, stated);
-            return () -> known;
+        } else if (wereSeen(request) && request.write().merge() == null) {
+            // A receiver of release 0.5.0 may have passed over entries that are too small to have rows.
+            return () -> new Result(true, null, FilesFound.REAL);
         }
         Cores cores = request.change().addCount() <= FileSearch.FEW_PATHS
                         && !table.dataFiles().isRemote()
                 ? Cores.inline()
                 : storage.resources().cores();
-        Future<Result> look = cores.submitBlocking(() -> lookFor(request, areRequiredIn(state)));
+        Future<Result> look = cores.submitBlocking(() -> lookFor(request, state));
         return () -> {
             if (!look.isDone()) {
                 StoreWaits.announce();
@@ -92,32 +89,30 @@ public final class RequiredFiles {
         };
     }
 
-    private Result lookFor(CommitRequest request, boolean isRequired) {
+    private Result lookFor(CommitRequest request, TableState state) {
         Change change = request.change();
-        if (!isRequired || change.addCount() == 0) {
-            return new Result(isRequired, null, null);
-        } else if (!wereSeen(request)) {
-            return resultOf(search.anyAbsent(storage.openWhole(change.adds())), FilesFound.ALL);
-        } else if (request.write().merge() != null) {
-            return resultOf(search.anyAbsent(someAddsOf(change)), FilesFound.ALL);
+        List<MaskedRun> adds = storage.openWhole(change.adds());
+        String absent;
+        try {
+            // A result may be an hour old.
+            absent = wereSeen(request)
+                    ? search.askingForOneIn((change.addCount() - 1) / FILES_ASKED_FOR_AGAIN + 1)
+                            .anyAbsent(adds)
+                    : search.anyAbsent(adds);
+        } catch (StoreException failure) {
+            if (!failure.isDenied()) {
+                throw failure;
+            } else if (statedIn(state) == null) {
+                // Release 0.5.0 served such a table, and nothing has been seen to settle it by.
+                return Look.NONE.await();
+            }
+            throw new StoreException(
+                    failure.detail() + " If coordinators are not to see data files, " + remedy(), failure);
         }
-        // A receiver of release 0.5.0 may have passed over entries that are too small to have rows.
-        return resultOf(null, FilesFound.REAL);
-    }
-
-    /** A result may be an hour old. A folder that was replaced since lacks many of the files, so some tell. */
-    private List<MaskedRun> someAddsOf(Change change) {
-        return change.adds().stream()
-                .map(run -> storage.openOnly(run, LiveSample.spread(run.rows(), shareOf(run, change))))
-                .toList();
-    }
-
-    private static int shareOf(RunRef run, Change change) {
-        return (int) Math.ceil((double) FILES_SOUGHT_AGAIN * run.rows() / Math.max(1, change.addCount()));
-    }
-
-    private Result resultOf(@Nullable String absent, FilesFound found) {
-        return absent == null ? new Result(true, null, found) : new Result(true, objectionTo(absent), null);
+        if (absent == null) {
+            return new Result(true, null, FilesFound.ALL);
+        }
+        return areRequiredIn(state) ? new Result(true, objectionTo(absent), null) : new Result(false, null, null);
     }
 
     /** A coordinator has just opened the files of a stock writer. */
@@ -144,8 +139,11 @@ public final class RequiredFiles {
     }
 
     private String objectionTo(String absent) {
-        return ("The commit adds '%s', which has no file in %s. Store each file before its commit. If this table's files come"
-                        + " later, or lie elsewhere, run 'ledgerline alter %s --property %s=false'.")
-                .formatted(absent, table.dataFiles().location(), table.name(), TableProperties.REQUIRE_FILES);
+        return "The commit adds '%s', which has no file in %s. Store each file before its commit. If this table's files come later, or lie elsewhere, %s"
+                .formatted(absent, table.dataFiles().location(), remedy());
+    }
+
+    private String remedy() {
+        return "run 'ledgerline alter %s --property %s=false'.".formatted(table.name(), TableProperties.REQUIRE_FILES);
     }
 }

@@ -23,6 +23,7 @@ import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import dev.ledgerline.core.write.commit.Handles;
 import dev.ledgerline.core.write.commit.RequiredFiles;
@@ -74,10 +75,21 @@ public final class Results {
         }
     }
 
-    /** The same result, saying whether its files are there. A commit that lacks one is refused, and not its result. */
+    /**
+     * The same result, saying whether its files are there. A commit that lacks one is refused, and not its result. In a
+     * directory the commit looks for all anyway.
+     */
     public TaskResult lookForFiles(TaskResult result) {
-        return result.havingFiles(
-                RequiredFiles.mayBeRequiredIn(table.head().peek()) && new RequiredFiles(table).hasAll(result.change()));
+        try {
+            return result.havingFiles(table.dataFiles().isRemote()
+                    && RequiredFiles.mayBeRequiredIn(table.head().peek())
+                    && new RequiredFiles(table).hasAll(result.change()));
+        } catch (StoreException failure) {
+            if (failure.isDenied()) {
+                return result;
+            }
+            throw failure;
+        }
     }
 
     /**
