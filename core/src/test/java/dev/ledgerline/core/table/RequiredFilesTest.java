@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
@@ -221,6 +222,24 @@ class RequiredFilesTest {
 
         assertThat(merges.commit(merge)).isEqualTo(1);
         assertThat(looks).hasValue(6000);
+    }
+
+    @Test
+    @KnownBug(value = "large-merge-misses-a-scattered-file", failsWith = "the refusal of a deleted file")
+    void evenOneOfThoseThatGoesAfterItsResultIsMissed() {
+        node.store.moveFarAway();
+        Merges merges = node.table().merges();
+        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
+        Edit result = new Edit(
+                IntStream.range(0, 12_000).boxed().collect(Collectors.toMap(i -> "m" + i + "/file", i -> 1L)),
+                Set.of());
+        store(result);
+        node.handIn(merge, 0, result);
+        cluster.store.delete(List.of(cluster.dataFile("m1/file")));
+
+        assertThat(catchThrowable(() -> merges.commit(merge)))
+                .as("the refusal of a deleted file")
+                .isNotNull();
     }
 
     @ParameterizedTest(name = "in a bucket: {0}, lost before its result: {1}")
