@@ -9,8 +9,10 @@ from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from functools import reduce
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
+import polars as pl
+import polars_filters
 import pyiceberg.expressions as iceberg
 from frames import flat
 from model import Filter, Row, State, Table, Term
@@ -66,7 +68,7 @@ class Reader(ABC):
 
     def may_refuse(self, read: Read, error: Exception) -> bool:
         had = {change for change, before in read.table.changes.items() if before < read.version}
-        return any(re.search(self.refusals[change], str(error)) for change in had & self.refusals.keys())
+        return any(re.search(self.refusals[change], f"{type(error).__name__}: {error}") for change in had & self.refusals.keys())
 
 
 class IeeeReader(Reader):
@@ -148,7 +150,9 @@ class Trino(IeeeReader):
 
 
 class StockTrino(Trino):
-    """Its Iceberg connector, on real manifests."""
+    """Its Iceberg connector, on real manifests. It fails on a filter of a double that a file holds as a float."""
+
+    refusals = {"widen": "Corrupted statistics|Float cannot be cast|Unsupported Trino column type \\(double\\)"}
 
     def source(self, read: Read) -> str:
         schema = read.table.name.rpartition(".")[0]
@@ -167,6 +171,7 @@ def _as_of(lead: str, read: Read) -> str:
 class PyIceberg(IeeeReader):
     url: str
     warehouse = "planned"
+    headers: ClassVar[dict[str, str]] = {}
     refusals = {"vectors": "deletion vector", "widen": "PyIceberg would convert|does not fit into precision"}
 
     def rows(self, read: Read) -> list[list[Any]]:
@@ -178,7 +183,7 @@ class PyIceberg(IeeeReader):
         return self.load(_named(read, "@")).scan(where)
 
     def load(self, name: str) -> Any:
-        catalog = load_catalog("ledger", uri=self.url + "/iceberg", warehouse=self.warehouse)
+        catalog = load_catalog("ledger", uri=self.url + "/iceberg", warehouse=self.warehouse, **self.headers)
         return catalog.load_table(name if "." in name else ("default", name))
 
     def can_ask(self, term: Term) -> bool:
@@ -215,18 +220,32 @@ class PyIceberg(IeeeReader):
 
 class PyIcebergByManifests(PyIceberg):
     warehouse = "manifests"
-    refusals = {"folder import": "refused-since-it-lacks-a-partition-column"}
+    refusals = {
+        "folder import": "refused-since-it-lacks-a-partition-column",
+        **dict.fromkeys(["add", "widen"], "refused-since-it-(lacks|has)-.*-which-PyIceberg-misjudges"),
+    }
 
-    def can_read(self, read: Read) -> bool:
-        """Its lists tell the zeros apart, and it converts a number to a file's narrower type."""
-        narrow = {c.serial: c.kind for state in reversed(read.table.versions.values()) for c in state.columns}
-        is_widened = any(narrow[term.column.serial] != term.column.kind for term in read.where.terms)
-        may_be_widened = "widen" in read.table.changes and min(read.table.versions) > 0
-        return (
-            super().can_read(read)
-            and not any(term.equates(0) for term in read.where.terms)
-            and not (is_widened or (may_be_widened and bool(read.where.terms)))
-        )
+    def can_ask(self, term: Term) -> bool:
+        """Its lists tell the zeros apart."""
+        return super().can_ask(term) and not term.equates(0)
+
+    def may_refuse(self, read: Read, error: Exception) -> bool:
+        """It fails on a filter's number that an older file's decimal cannot hold."""
+        is_too_wide = "widen" in read.table.changes and "does not fit into precision" in str(error)
+        return is_too_wide or super().may_refuse(read, error)
+
+
+class PolarsByManifests(PyIceberg):
+    warehouse = "manifests"
+    headers = {"header.Ledgerline-Engine": "polars"}
+    refusals = {"folder import": "refused-since-it-lacks-a-partition-column", "widen": "SchemaError.*Decimal"}
+
+    def rows(self, read: Read) -> list[list[Any]]:
+        frame = pl.scan_iceberg(self.load(_named(read, "@")), reader_override="native")
+        return flat(read.names, polars_filters.apply(frame, read.where).to_pylist())
+
+    def has_own_rule(self, term: Term, row: Row) -> bool:
+        return term.meets_nan(row)
 
 
 class PyIcebergBySnapshot(PyIceberg):

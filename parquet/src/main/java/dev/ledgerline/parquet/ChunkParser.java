@@ -66,6 +66,7 @@ final class ChunkParser {
                 chunk.setStatistics(new Statistics());
                 thrift.fields(this::statistic);
             }
+            case 14 -> chunk.setBloom_filter_offset(thrift.readI64());
             case 16 -> thrift.fields(this::sizeStatistic);
             default -> thrift.skip(field);
         }

@@ -83,6 +83,9 @@ public final class Hazards {
         if (file.hasBareList(stored)) {
             found.accept(Cause.BARE_LIST, stores + "with a repeated field that is not marked as a list");
         }
+        if (file.hasTwoLevelList(stored)) {
+            found.accept(Cause.TWO_LEVEL_LIST, stores + "with a list in Parquet's older form of two levels");
+        }
         if (stored.leaves().stream().anyMatch(leaf -> leaf.isInLegacyCalendar(origin))) {
             found.accept(
                     Cause.CALENDAR,

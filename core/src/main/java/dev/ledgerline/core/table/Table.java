@@ -1,5 +1,6 @@
 package dev.ledgerline.core.table;
 
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
@@ -127,6 +128,11 @@ public final class Table {
     public String id() {
         String id = pin.id();
         return id == null ? resolver.serving(on -> on.table().current().id()) : id;
+    }
+
+    /** By which every period that decides an answer or a delete goes. */
+    public RetentionClock clock() {
+        return resolver.resolved().table().clock();
     }
 
     /** Where its data files lie. */

@@ -187,29 +187,12 @@ final class FileCheck {
             String sought,
             BiPredicate<Pages, StoredChunk> test,
             String problem) {
-        List<String> path = storedPathOf(leaf);
-        HazardSearch.Test anyChunk = (file, size) -> {
-            boolean[] found = {false};
-            StoredFooter footer = StoredFooter.of(
-                    file.store(), file.name(), size, StoredFooter.SMALL_SCHEMA_BYTES, Set.of(path.get(0)), chunk -> {
-                        found[0] = found[0]
-                                || (chunk.metadata().getPath_in_schema().equals(path) && test.test(file, chunk));
-                    });
-            return Optional.ofNullable(footer).map(read -> found[0]);
-        };
-        search().requireNone(files, List.of(sought, path), anyChunk, problem);
+        List<String> path = HazardSearch.storedPathOf(table.definition(), leaf);
+        search().requireNone(files, List.of(sought, path), HazardSearch.anyChunk(List.of(path), test), problem);
     }
 
     private HazardSearch search() {
         return new HazardSearch(resources, readers, table, footers::folderOf);
-    }
-
-    private List<String> storedPathOf(Leaf leaf) {
-        return table.definition().nodes().stream()
-                .flatMap(FieldNode::all)
-                .filter(node -> node.all().anyMatch(below -> below.statisticsKey() == leaf.ordinal()))
-                .map(node -> node.field().physicalName())
-                .toList();
     }
 
     private int idOf(Leaf leaf) {

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg;
 
+import dev.ledgerline.server.iceberg.Client.Skill;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.core.cache.ImportedFiles;
@@ -26,14 +27,16 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Misreadings {
     private final Client client;
     private final boolean hasStoredNames;
+    private final OlderColumns olderColumns;
     private final Map<RunId, CheckedRows> checked;
     private final Map<RunId, RoaringBitmap> harmed = new HashMap<>();
     private final Map<RunId, RoaringBitmap> withNullLists = new HashMap<>();
+    private final Map<RunId, RoaringBitmap> withBloomFilters = new HashMap<>();
 
     /**
      * Reads the footers that it must. A file that has neither one nor a committed count is a {@code bad_request}.
      *
-     * @param sound for the same columns and client. It is asked for only if some file does not conform
+     * @param sound for the same columns and client. It is asked for only if some footer must be read
      */
     public Misreadings(
             Resources resources,
@@ -43,26 +46,31 @@ public final class Misreadings {
             Client client,
             Supplier<SoundFiles> sound,
             List<Selection> listed) {
-        List<Selection> files = withoutKnown(listed, sound);
+        olderColumns = new OlderColumns(table.definition(), client);
+        boolean believesEntries = !olderColumns.mayBeAmong(listed);
+        List<Selection> files = withoutKnown(listed, believesEntries, sound);
         this.client = client;
         hasStoredNames = Fields.all(table.schema()).stream()
                 .anyMatch(field -> !field.physicalName().equals(field.name()));
         Footers footers = new Footers(resources, readers, table, imported, (folder, path) -> {
             throw Footers.uncounted(folder, path);
         });
-        checked = footers.check(files, true);
+        checked = footers.check(files, believesEntries);
         footers.readInt96(files, checked, this::matters, null);
         for (Selection some :
                 Footers.having(files, checked, gaps -> problemOf(gaps).isPresent())) {
             harmed.put(some.run().ref().id(), some.rows());
         }
-        if (client == Client.PYICEBERG) {
-            HazardSearch search = new HazardSearch(resources, readers, table, footers::folderOf);
+        HazardSearch search = new HazardSearch(resources, readers, table, footers::folderOf);
+        for (Selection some : Footers.having(files, checked, olderColumns::mayHaveBloomFilter)) {
+            withBloomFilters.put(some.run().ref().id(), olderColumns.withBloomFilters(some, search));
+        }
+        if (!client.reads(Skill.NULL_LISTS_OF_STRUCTS)) {
             files.forEach(some -> withNullLists.put(some.run().ref().id(), new NullLists(table).among(some, search)));
         }
         for (Selection some : files) {
             RunId run = some.run().ref().id();
-            forEachUnstated(some, (row, fingerprint) -> {
+            forEachUnstated(some, believesEntries, (row, fingerprint) -> {
                 if (problemOf(run, row) == null) {
                     sound.get().add(fingerprint);
                 }
@@ -70,11 +78,11 @@ public final class Misreadings {
         }
     }
 
-    private static List<Selection> withoutKnown(List<Selection> listed, Supplier<SoundFiles> sound) {
+    private static List<Selection> withoutKnown(List<Selection> listed, boolean believesEntries, Supplier<SoundFiles> sound) {
         List<Selection> unknown = new ArrayList<>();
         for (Selection some : listed) {
             RoaringBitmap rows = some.rows().clone();
-            forEachUnstated(some, (row, fingerprint) -> {
+            forEachUnstated(some, believesEntries, (row, fingerprint) -> {
                 if (sound.get().contains(fingerprint)) {
                     rows.remove(row);
                 }
@@ -86,11 +94,12 @@ public final class Misreadings {
         return unknown;
     }
 
-    /** Gives the row and the fingerprint of each file that is not stated to conform, and that needs no footer for its count. */
-    private static void forEachUnstated(Selection files, BiConsumer<Integer, Long> action) {
+    /** Gives the row and the fingerprint of each file that is not believed to conform, and that needs no footer for its count. */
+    private static void forEachUnstated(Selection files, boolean believesEntries, BiConsumer<Integer, Long> action) {
         FileValues values = new FileValues(List.of());
         for (EntryCursor entry = files.run().entries(files.rows()); entry.advance(); ) {
-            long fingerprint = (entry.flags() & RowBatch.CONFORMS) == 0 ? SoundFiles.fingerprintOf(entry) : 0;
+            boolean isBelieved = believesEntries && (entry.flags() & RowBatch.CONFORMS) != 0;
+            long fingerprint = isBelieved ? 0 : SoundFiles.fingerprintOf(entry);
             if (fingerprint != 0 && values.recordCounts().isPresent(values.seek(files.run(), entry.row()))) {
                 action.accept(entry.row(), fingerprint);
             }
@@ -101,6 +110,8 @@ public final class Misreadings {
     public @Nullable String problemOf(RunId run, int row) {
         if (has(harmed, run, row)) {
             return rowsOf(run).gapsOf(row).flatMap(this::problemOf).orElse("was checked while it was listed");
+        } else if (has(withBloomFilters, run, row)) {
+            return OlderColumns.BLOOM_FILTER;
         }
         return has(withNullLists, run, row)
                 ? "may have a null list or map of structs, which PyIceberg would give as an empty one"
@@ -126,13 +137,14 @@ public final class Misreadings {
                 .filter(this::matters)
                 .map(Hazard::problem)
                 .findFirst()
-                .or(() -> Optional.ofNullable(lackOf(gaps)));
+                .or(() -> Optional.ofNullable(lackOf(gaps)))
+                .or(() -> olderColumns.problemOf(gaps));
     }
 
     private @Nullable String lackOf(ColumnLookup.Gaps gaps) {
-        if (client == Client.PYICEBERG && !gaps.absent().isEmpty()) {
+        if (!client.reads(Skill.ABSENT_PARTITION_COLUMNS) && !gaps.absent().isEmpty()) {
             return "lacks a partition column, which PyIceberg may take for null";
-        } else if (client == Client.ANY
+        } else if (!client.reads(Skill.NO_IDS)
                 && !gaps.hasIds()
                 && (hasStoredNames || !gaps.misplaced().isEmpty())) {
             return "has no field ids, so Spark and Trino need the header " + Reader.HEADER + " to read it";
@@ -142,7 +154,10 @@ public final class Misreadings {
 
     /** Any other client may share a fault of either, but for the one that lies in Arrow's dictionaries. */
     private boolean matters(Hazard hazard) {
-        return client == Client.PYICEBERG
+        if (hazard.cause() == Hazard.Cause.TWO_LEVEL_LIST) {
+            return !client.reads(Skill.TWO_LEVEL_LISTS);
+        }
+        return client.loadsByPyIceberg()
                 ? hazard.harms(Hazard.Engine.PYICEBERG)
                 : hazard.cause() != Hazard.Cause.NULL_DICTIONARY;
     }

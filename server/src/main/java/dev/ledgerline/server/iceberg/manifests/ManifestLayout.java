@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg.manifests;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.schema.DataType;
@@ -15,17 +16,22 @@ import org.apache.avro.Schema;
  * What all manifests of a snapshot share.
  *
  * @param header a manifest's metadata, but for its content
+ * @param partitionColumns the table's, whether or not the spec has them
  */
 record ManifestLayout(
+        int specId,
         Schema entry,
         Map<String, String> header,
         List<Statistics.Column> partitionColumns,
         List<Statistics.Column> statistics) {
     static final int SPEC_ID = 0;
 
-    static ManifestLayout of(TableDefinition table, long files) {
+    /** A partitioned table's second spec, which has no fields. */
+    static final int FLAT_SPEC_ID = 1;
+
+    static ManifestLayout of(TableDefinition table, long files, int specId) {
         IcebergSchema schema = new IcebergSchema(table);
-        JsonNode spec = schema.partitionSpec(SPEC_ID).get("fields");
+        JsonNode spec = specId == SPEC_ID ? schema.partitionSpec(SPEC_ID).get("fields") : JsonNodeFactory.instance.arrayNode();
         List<DataType> types =
                 table.partitionColumns().stream().map(Field::type).toList();
         String entry = """
@@ -59,8 +65,9 @@ record ManifestLayout(
                 "schema", columns.toString(),
                 "schema-id", Integer.toString(schema.id()),
                 "partition-spec", spec.toString(),
-                "partition-spec-id", Integer.toString(SPEC_ID));
+                "partition-spec-id", Integer.toString(specId));
         return new ManifestLayout(
+                specId,
                 new Schema.Parser().parse(entry),
                 header,
                 Statistics.partitionsOf(table),
@@ -76,6 +83,10 @@ record ManifestLayout(
 
     List<DataType> partitionTypes() {
         return partitionColumns.stream().map(Statistics.Column::type).toList();
+    }
+
+    List<DataType> specTypes() {
+        return specId == SPEC_ID ? partitionTypes() : List.of();
     }
 
     private static String map(String name, int id, int keyId, String valueType) {

@@ -19,6 +19,7 @@ final class ManifestWriter {
 
     private static final byte[] PARQUET = "PARQUET".getBytes(UTF_8);
 
+    private final int specId;
     private final boolean hasDeletes;
     private final AvroFile file;
     private final Partitions partitions;
@@ -31,11 +32,12 @@ final class ManifestWriter {
     record Listed(String location, long rows, long bytes) {}
 
     ManifestWriter(ManifestLayout layout, boolean hasDeletes) {
+        specId = layout.specId();
         this.hasDeletes = hasDeletes;
         Map<String, String> header = new HashMap<>(layout.header());
         header.put("content", hasDeletes ? "deletes" : "data");
         file = new AvroFile(layout.entry(), header);
-        partitions = new Partitions(layout.partitionTypes());
+        partitions = new Partitions(layout.specTypes());
     }
 
     /** @param folder in UTF-8, with its slash: where the file is listed */
@@ -110,6 +112,6 @@ final class ManifestWriter {
         ByteBuffer content = file.finish();
         int bytes = content.remaining();
         return new Manifest(
-                store.apply(content), bytes, hasDeletes, files, rows, fileBytes, ByteBuffer.wrap(partitions.summary()));
+                store.apply(content), bytes, specId, hasDeletes, files, rows, fileBytes, ByteBuffer.wrap(partitions.summary()));
     }
 }

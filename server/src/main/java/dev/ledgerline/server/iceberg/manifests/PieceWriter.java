@@ -1,5 +1,10 @@
 package dev.ledgerline.server.iceberg.manifests;
 
+import org.roaringbitmap.RoaringBitmap;
+import dev.ledgerline.server.iceberg.Client.Skill;
+import dev.ledgerline.api.schema.DataType;
+import dev.ledgerline.core.run.codec.Vector;
+import dev.ledgerline.core.run.codec.DoubleVector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.DeletionVector;
@@ -33,6 +38,8 @@ import java.util.function.Supplier;
 
 /**
  * Stores the manifests of pieces of one version, with a position delete file for each deletion vector. Thread-safe.
+ *
+ * @param flat for the files whose partition values the client would misjudge. It then tests their rows
  */
 record PieceWriter(
         Means means,
@@ -40,6 +47,7 @@ record PieceWriter(
         TableInfo table,
         ImportedFiles imported,
         ManifestLayout layout,
+        ManifestLayout flat,
         Supplier<SoundFiles> sound) {
     /** What one piece holds at most: decoded statistics, and the manifests on their way to the store. */
     private static final long PIECE_BYTES = 6 << 20;
@@ -77,24 +85,71 @@ record PieceWriter(
         try {
             Misreadings misreadings =
                     new Misreadings(means.resources, means.waiters, table, imported, shelf.client(), sound, files);
-            List<Vectored> vectored = new ArrayList<>();
-            List<Manifest> manifests = new ArrayList<>();
-            try (Reservation unused = reserve(PIECE_BYTES);
-                    ManifestSeries data = new ManifestSeries(shelf, layout, false, means.resources.cores())) {
-                writeData(files, misreadings, data, vectored);
-                manifests.addAll(data.finish());
+            List<Selection> partitioned = new ArrayList<>();
+            List<Selection> others = new ArrayList<>();
+            for (Selection some : files) {
+                RoaringBitmap misjudged = misjudgedByPartition(some);
+                partitioned.add(new Selection(some.run(), RoaringBitmap.andNot(some.rows(), misjudged)));
+                others.add(new Selection(some.run(), misjudged));
             }
-            manifests.addAll(writeDeletes(vectored));
+            List<Manifest> manifests = write(partitioned, layout, misreadings);
+            manifests.addAll(write(others, flat, misreadings));
             return List.copyOf(manifests);
         } finally {
             means.places.release();
         }
     }
 
+    /** Engines order NaN and -0.0 otherwise among partitions than among rows. Only a file that holds its values can do without. */
+    private RoaringBitmap misjudgedByPartition(Selection files) {
+        if (!shelf.client().isShownPartitionsOf(table.definition())) {
+            return files.rows();
+        }
+        RoaringBitmap rows = new RoaringBitmap();
+        List<DataType> types = layout.partitionTypes();
+        boolean readsNulls = shelf.client().reads(Skill.NULL_PARTITIONS);
+        if (readsNulls && types.stream().noneMatch(BinaryValues::isFloating)) {
+            return rows;
+        }
+        FileValues values = new FileValues(types);
+        for (EntryCursor entry = files.run().entries(files.rows()); entry.advance(); ) {
+            int index = values.seek(files.run(), entry.row());
+            boolean holdsValues =
+                    (entry.flags() & RowBatch.CONFORMS) != 0 || !shelf.client().reads(Skill.ABSENT_PARTITION_COLUMNS);
+            for (int column = 0; holdsValues && column < types.size(); column++) {
+                Vector value = values.partitionValues(column);
+                if (value.isPresent(index) ? isNanOrNegativeZero(value, index) : !readsNulls) {
+                    rows.add(entry.row());
+                }
+            }
+        }
+        return rows;
+    }
+
+    private static boolean isNanOrNegativeZero(Vector values, int index) {
+        return values instanceof DoubleVector numbers
+                && (Double.isNaN(numbers.get(index)) || Double.compare(numbers.get(index), -0.0) == 0);
+    }
+
+    private List<Manifest> write(List<Selection> files, ManifestLayout spec, Misreadings misreadings) {
+        List<Vectored> vectored = new ArrayList<>();
+        List<Manifest> manifests = new ArrayList<>();
+        if (files.stream().allMatch(some -> some.rows().isEmpty())) {
+            return manifests;
+        }
+        try (Reservation unused = reserve(PIECE_BYTES);
+                ManifestSeries data = new ManifestSeries(shelf, spec, false, means.resources.cores())) {
+            writeData(files, misreadings, data, vectored);
+            manifests.addAll(data.finish());
+        }
+        manifests.addAll(writeDeletes(vectored, spec));
+        return manifests;
+    }
+
     private void writeData(
             List<Selection> files, Misreadings misreadings, ManifestSeries out, List<Vectored> vectored) {
         FileValues values = new FileValues(layout.partitionTypes());
-        Statistics statistics = new Statistics(layout);
+        Statistics statistics = new Statistics(layout, shelf.client());
         ListedFolders folders = new ListedFolders(shelf, table.location(), imported);
         int written = 0;
         for (Selection some : files) {
@@ -118,11 +173,11 @@ record PieceWriter(
         }
     }
 
-    private List<Manifest> writeDeletes(List<Vectored> files) {
+    private List<Manifest> writeDeletes(List<Vectored> files, ManifestLayout spec) {
         Listed[] deletes = new Listed[files.size()];
         means.waiters.forEach(files.size(), i -> deletes[i] = deleteFileOf(files.get(i)));
         FileValues values = new FileValues(layout.partitionTypes());
-        try (ManifestSeries out = new ManifestSeries(shelf, layout, true, means.resources.cores())) {
+        try (ManifestSeries out = new ManifestSeries(shelf, spec, true, means.resources.cores())) {
             for (int i = 0; i < files.size(); i++) {
                 Vectored file = files.get(i);
                 out.withRoom().addDeletes(deletes[i], file.location, values, values.seek(file.run, file.row));

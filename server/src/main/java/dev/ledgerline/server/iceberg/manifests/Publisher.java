@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg.manifests;
 
+import dev.ledgerline.core.store.RetentionClock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.At;
@@ -93,8 +94,8 @@ final class Publisher {
     }
 
     private Generation generationFor(Table table, GenerationKey key, ManifestFolders folders, Duration servedFor) {
-        long nowMillis = resources.platform().nowMillis();
-        long neededMillis = nowMillis + servedFor.plus(READABLE_FOR).toMillis();
+        RetentionClock clock = table.clock();
+        long neededMillis = clock.latestMillis() + servedFor.plus(READABLE_FOR).toMillis();
         Generation known = cache.peek(key);
         if (known != null && known.expiryMillis() >= neededMillis) {
             return known;
@@ -103,7 +104,7 @@ final class Publisher {
         // What was erased before the marker was stored must be known here before anything is written under it.
         table.forReadThatHasWaited(Duration.ZERO).describe(At.newest());
         cache.put(key, opened, 2L * key.location.length());
-        means.waiters().offer(() -> IoClass.UPKEEP.run(() -> folders.deleteExpired(nowMillis)));
+        means.waiters().offer(() -> IoClass.UPKEEP.run(() -> folders.deleteExpired(clock.earliestMillis())));
         return opened;
     }
 
@@ -133,7 +134,8 @@ final class Publisher {
     }
 
     private List<Manifest> manifestsOf(Shelf shelf, TableInfo version, View view, int atOnce) {
-        ManifestLayout layout = ManifestLayout.of(version.definition(), version.liveFiles());
+        ManifestLayout layout = ManifestLayout.of(version.definition(), version.liveFiles(), ManifestLayout.SPEC_ID);
+        ManifestLayout flat = version.partitionBy().isEmpty() ? layout : ManifestLayout.of(version.definition(), version.liveFiles(), ManifestLayout.FLAT_SPEC_ID);
         String shape = KeySearch.hash(List.of(
                         layout.header(),
                         layout.statistics(),
@@ -144,7 +146,7 @@ final class Publisher {
         SoundKey soundKey = new SoundKey(shelf.generation(), shape, SoundFiles.placesFor(version.liveFiles()));
         Supplier<SoundFiles> sound =
                 () -> cache.getShared(soundKey, () -> new SoundFiles(version.liveFiles()), SoundFiles::bytes);
-        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout, sound);
+        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout, flat, sound);
         List<Piece> pieces = Piece.of(view.files());
         List<List<Manifest>> written = new ArrayList<>(Collections.nCopies(pieces.size(), List.of()));
         resources
@@ -162,6 +164,15 @@ final class Publisher {
                                                 .sum()));
                     }
                 });
+        if (shelf.client().reads(Client.Skill.EMPTY_MANIFESTS)) {
+            PieceKey key = new PieceKey(shelf.generation(), shape, "");
+            written.add(List.of(cache.get(key, () -> withoutDeletes(shelf, layout), Manifest::heldBytes)));
+        }
         return written.stream().flatMap(List::stream).toList();
+    }
+
+    /** Iceberg reads no changelog of a snapshot that has a manifest of deletes. It would be empty, from the snapshot's parent. */
+    private static Manifest withoutDeletes(Shelf shelf, ManifestLayout layout) {
+        return new ManifestWriter(layout, true).finish(content -> shelf.put(Shelf.newEnding("avro"), content));
     }
 }

@@ -1,5 +1,6 @@
 package dev.ledgerline.server.iceberg.manifests;
 
+import dev.ledgerline.server.iceberg.Client;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldNode;
@@ -45,6 +46,7 @@ final class Statistics {
     private final RowBatch batch = new RowBatch();
     private final List<Decoded> columns = new ArrayList<>();
     private final List<Column> partitionColumns;
+    private final boolean hasFullDecimals;
     private final LongVector records = batch.longs(StreamId.NUM_RECORDS);
     private final AvroMap valueCounts = new AvroMap();
     private final AvroMap nullCounts = new AvroMap();
@@ -62,7 +64,8 @@ final class Statistics {
 
     private record Decoded(int id, DataType type, Vector lows, Vector highs, LongVector nulls) {}
 
-    Statistics(ManifestLayout layout) {
+    Statistics(ManifestLayout layout, Client client) {
+        hasFullDecimals = !client.reads(Client.Skill.SHORT_NEGATIVE_BOUNDS);
         partitionColumns = layout.partitionColumns();
         for (Column column : layout.statistics()) {
             Kind kind = ValueCodec.of(column.type).kind();
@@ -166,7 +169,7 @@ final class Statistics {
     }
 
     /** Iceberg stores a map with numbers for keys as an optional array of pairs. */
-    private static final class AvroMap {
+    private final class AvroMap {
         private final ByteSink pairs = new ByteSink(256);
         private int count;
 
@@ -179,7 +182,9 @@ final class Statistics {
         void putBound(int id, DataType type, Vector bounds, int index, boolean isUpper) {
             int before = pairs.size;
             pairs.writeZigzag(id);
-            if (BinaryValues.writeBound(type, bounds, index, isUpper, pairs)) {
+            if (hasFullDecimals && type instanceof DataType.Decimal
+                    ? BinaryValues.writeFullDecimal(bounds, index, pairs)
+                    : BinaryValues.writeBound(type, bounds, index, isUpper, pairs)) {
                 count++;
             } else {
                 pairs.size = before;

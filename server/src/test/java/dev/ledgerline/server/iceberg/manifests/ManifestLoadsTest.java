@@ -168,6 +168,29 @@ public class ManifestLoadsTest {
     }
 
     @Test
+    void noKindOfClientIsServedAnEarlierVersionThanAnotherHasHad() {
+        String table = first.create("kinds");
+        long shown = setLag(table, "PT1H");
+        assertThat(versionOf(load(first, "kinds"))).isEqualTo(shown);
+        first.commit(table, adds(0, 2));
+
+        for (String header : List.of("X-Client-Version: PyIceberg 0.11", "Ledgerline-Engine: trino")) {
+            assertThat(second.get("/iceberg/v1/manifests/namespaces/default/tables/kinds", header)
+                            .body())
+                    .contains("\"current-snapshot-id\":" + shown + ",");
+        }
+        assertThat(versionOf(load(first, "kinds"))).isEqualTo(shown);
+
+        long brief = setLag(table, "PT1S");
+        Served.await("another kind has moved on", () -> second.get(
+                        "/iceberg/v1/manifests/namespaces/default/tables/kinds", "Ledgerline-Engine: spark")
+                .body()
+                .contains("\"current-snapshot-id\":" + brief + ","));
+        setLag(table, "PT1H");
+        assertThat(versionOf(load(first, "kinds"))).isGreaterThanOrEqualTo(brief);
+    }
+
+    @Test
     void aLagThatIsStatedAgainBringsNoEarlierVersionBack() {
         String table = first.create("again");
         setLag(table, "PT1H");
