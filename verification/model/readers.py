@@ -68,7 +68,10 @@ class Reader(ABC):
 
     def may_refuse(self, read: Read, error: Exception) -> bool:
         had = {change for change, before in read.table.changes.items() if before < read.version}
-        return any(re.search(self.refusals[change], f"{type(error).__name__}: {error}") for change in had & self.refusals.keys())
+        return any(
+            re.search(self.refusals[change], f"{type(error).__name__}: {error}")
+            for change in had & self.refusals.keys()
+        )
 
 
 class IeeeReader(Reader):
@@ -218,11 +221,16 @@ class PyIceberg(IeeeReader):
         return kinds[term.test](term.column.name, *([term.values] if "IN" in term.test else term.values))
 
 
+REUSED_FIELD = "has a name that another had"
+
+
 class PyIcebergByManifests(PyIceberg):
     warehouse = "manifests"
     refusals = {
         "folder import": "refused-since-it-lacks-a-partition-column",
-        **dict.fromkeys(["add", "widen"], "refused-since-it-(lacks|has)-.*-which-PyIceberg-misjudges"),
+        "add": f"refused-since-it-lacks-.*-which-PyIceberg-misjudges|{REUSED_FIELD}",
+        "widen": "refused-since-it-has-.*-in-32-bits",
+        "rename": REUSED_FIELD,
     }
 
     def can_ask(self, term: Term) -> bool:
@@ -238,11 +246,26 @@ class PyIcebergByManifests(PyIceberg):
 class PolarsByManifests(PyIceberg):
     warehouse = "manifests"
     headers = {"header.Ledgerline-Engine": "polars"}
-    refusals = {"folder import": "refused-since-it-lacks-a-partition-column", "widen": "SchemaError.*Decimal"}
+    refusals = {
+        "folder import": "refused-since-it-lacks-a-partition-column",
+        "widen": "SchemaError.*Decimal",
+        **dict.fromkeys(["add", "rename"], REUSED_FIELD),
+    }
 
     def rows(self, read: Read) -> list[list[Any]]:
         frame = pl.scan_iceberg(self.load(_named(read, "@")), reader_override="native")
-        return flat(read.names, polars_filters.apply(frame, read.where).to_pylist())
+        try:
+            return flat(read.names, polars_filters.apply(frame, read.where).to_pylist())
+        except pl.exceptions.PanicException as panic:
+            raise RuntimeError(panic) from panic
+
+    def can_ask(self, term: Term) -> bool:
+        """It fails on a filter of a struct that has a decimal, or a field that was renamed."""
+        return super().can_ask(term) and "." not in term.column.name
+
+    def may_refuse(self, read: Read, error: Exception) -> bool:
+        """The manual sends it to PyIceberg's reader for files without field ids."""
+        return "failed to load 'PARQUET:field_id'" in str(error) or super().may_refuse(read, error)
 
     def has_own_rule(self, term: Term, row: Row) -> bool:
         return term.meets_nan(row)

@@ -263,6 +263,16 @@ class ManifestsTest(unittest.TestCase):
                     table.load().scan().to_arrow()
                 self.assertEqual(table.frame().filter(condition).collect()["id"].to_list(), [1])
 
+    def test_polars_never_filters_a_field_by_another_that_had_its_name(self) -> None:
+        box = {"type": "struct", "fields": [{"name": name, "type": "long"} for name in "ab"]}
+        table = Listed({"id": "long", "box": box}, [])
+        rows = pa.Table.from_pylist([{"id": 1, "box": {"a": 1, "b": None}}], table.load().schema().as_arrow())
+        table.write(rows, {})
+        call("PATCH", table.name, {"changeColumns": {"rename": {"box.a": "b", "box.b": "a"}}})
+
+        with self.assertRaisesRegex(BadRequestError, "has a name that another had"):
+            table.frame().filter(pl.col("box").struct.field("a").is_null()).collect()
+
     def test_an_engine_cannot_claim_to_be_another(self) -> None:
         for engine in ("spark", "duckdb"):
             with self.assertRaisesRegex(BadRequestError, "can only be spark, trino or polars"):

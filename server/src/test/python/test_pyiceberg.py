@@ -157,6 +157,75 @@ class ChangedColumnsTest(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "iceberg.appends=true", table.load().append, pa.table({"a": [1]}))
         self.assertEqual([each.name for each in table.folder.iterdir()], ["_ledgerline"])
 
+    def test_an_append_that_began_before_a_drop_lands(self) -> None:
+        before = self.table.load()
+        self.change(drop=["note"])
+        before.append(self.rows)
+        self.assertEqual(self.table.load().scan().to_arrow().to_pylist(), self.rows.drop("note").to_pylist() * 2)
+
+        call("PATCH", self.table.name, {"addColumns": [{"name": "note", "type": "string"}]})
+        self.assertRaisesRegex(BadRequestError, "field ids", self.table.load().append, self.rows)
+
+    def test_a_file_without_ids_is_refused_once_a_name_has_been_reused(self) -> None:
+        self.change(rename={"a": "b", "b": "a"})
+        pq.write_table(self.rows, file := self.table.folder / "plain.parquet")
+        with self.assertRaisesRegex(BadRequestError, "has no field ids"):
+            self.table.load().add_files([str(file)], check_duplicate_files=False)
+
+    def test_a_streams_unfit_files_are_left_out_only_if_the_table_says_so(self) -> None:
+        table = Fixture({"n": "short", "part": "string"}, ["part"])
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+        rows = pa.table({"n": pa.array([1, 2, 40_000], pa.int32()), "part": ["a", "", "b"]})
+        sink = {"kafka.connect.offsets.control.group": '{"0":7}'}
+        self.assertRaisesRegex(BadRequestError, "iceberg.skipUnfitFiles=true", table.load().append, rows, sink)
+
+        call("PATCH", table.name, {"properties": {"iceberg.skipUnfitFiles": "true"}})
+        self.assertRaisesRegex(BadRequestError, "Nothing was written", table.load().append, rows)
+        table.load().append(rows, sink)
+        self.assertEqual(table.load().scan().to_arrow().to_pylist(), [{"n": 1, "part": "a"}])
+
+    def test_a_null_is_refused_at_any_depth_that_allows_none(self) -> None:
+        def struct(kind: object) -> object:
+            return {
+                "type": "struct",
+                "fields": [{"name": "m", "type": "long"}, {"name": "n", "type": kind, "nullable": False}],
+            }
+
+        longs = {"type": "array", "elementType": "long", "containsNull": False}
+        by_name = {"type": "map", "keyType": "string", "valueType": "long", "valueContainsNull": False}
+        cases: list[tuple[object, list[Any], object]] = [
+            (struct("long"), [None, {"n": 1}], {"m": 1, "n": None}),
+            (struct(struct("long")), [None, {"n": {"n": 1}}], {"m": 1, "n": None}),
+            (struct(longs), [None, {"n": []}, {"n": [1]}], {"n": [1, None]}),
+            (longs, [None, [], [1, 2]], [None]),
+            (by_name, [None, {}, {"k": 1}], {"k": None}),
+        ]
+        for kind, sound, unsound in cases:
+            with self.subTest(str(unsound)):
+                table = Fixture({"held": kind}, [])
+                call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+                schema = table.load().schema().as_arrow()
+                table.load().append(pa.table({"held": sound}, schema))
+                with self.assertRaisesRegex(BadRequestError, "a part of the column 'held' that allows none"):
+                    table.load().append(pa.table({"held": [*sound, unsound]}, schema))
+
+    @known_bug("icebergs-readers-test-no-checksum", AssertionError, "not raised")
+    def test_a_damaged_value_fails_its_read(self) -> None:
+        table = Fixture({"n": "long"}, [])
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+        file = table.folder / "plain.parquet"
+        pq.write_table(pa.table({"n": [0x1122334455]}), file, compression="none", write_page_checksum=True)
+        table.load().add_files([str(file)], check_duplicate_files=False)
+        file.write_bytes(file.read_bytes().replace(bytes.fromhex("5544332211"), bytes.fromhex("5644332211"), 1))
+
+        self.assertRaises((OSError, BadRequestError), table.load().scan().to_arrow)
+
+    @known_bug("one-unfit-record-stopped-a-stream", BadRequestError, "holds a value that is empty")
+    def test_an_empty_partition_value_is_appended(self) -> None:
+        table = Fixture({"part": "string"}, ["part"])
+        call("PATCH", table.name, {"properties": {"iceberg.appends": "true"}})
+        table.load().append(pa.table({"part": [""]}))
+
     def test_appends_go_on_across_a_widening_and_are_refused_after_a_swap(self) -> None:
         stale = self.table.load()
         self.change(widen={"kg": "double"})

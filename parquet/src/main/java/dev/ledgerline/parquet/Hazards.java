@@ -22,7 +22,7 @@ import java.util.function.BiConsumer;
  */
 public final class Hazards {
     /** Rewrites a file with Ledgerline's own reader, which converts each value exactly or refuses it. */
-    public static final String REMEDY = "Copy its rows with 'ledgerline append', and remove it.";
+    public static final String REMEDY = "Copy its rows with 'ledgerline append --replace'.";
 
     /** From these on, Spark's legacy calendar agrees with every other engine's. */
     public static final long FIRST_MODERN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();

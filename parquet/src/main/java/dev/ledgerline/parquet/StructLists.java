@@ -101,7 +101,8 @@ public enum StructLists {
         return isMap ? node.mapMembers() : List.of();
     }
 
-    private static boolean mayHave(Pages pages, StoredChunk chunk, BitSet levels) {
+    /** Whether the chunk has one of these definition levels, or pages that cannot be read. */
+    static boolean mayHave(Pages pages, StoredChunk chunk, BitSet levels) {
         int width = Integer.SIZE - Integer.numberOfLeadingZeros(chunk.definedLevel());
         try {
             return !pages.allMatch(chunk, Set.of(), page -> {

@@ -34,7 +34,8 @@ class RawClockTest {
                         .withImportOption(location -> !location.contains("-tests.jar"))
                         .importPackages("dev.ledgerline.core", "dev.ledgerline.server")
                         .stream()
-                        .filter(type -> type.getCodeUnitAccessesFromSelf().stream().anyMatch(RawClockTest::readsClock))
+                        .filter(type ->
+                                type.getCodeUnitAccessesFromSelf().stream().anyMatch(RawClockTest::readsClock))
                         .map(type -> type.getName().replaceAll(".*\\.|\\$.*", ""));
 
         assertThat(readers).contains("SteadyClock").isSubsetOf(ALLOWED.keySet());
@@ -44,7 +45,8 @@ class RawClockTest {
         return switch (call.getName()) {
             case "currentTimeMillis" -> true;
             case "nowMillis" -> call.getTargetOwner().isAssignableTo(Platform.class);
-            case "now", "systemUTC", "systemDefaultZone" -> call.getTargetOwner().getPackageName().equals("java.time");
+            case "now", "systemUTC", "systemDefaultZone" ->
+                call.getTargetOwner().getPackageName().equals("java.time");
             default -> false;
         };
     }

@@ -48,7 +48,12 @@ final class PageSources implements ConnectorPageSourceProvider {
                 handles.stream().map(TableColumn.class::cast).toList();
         return Failures.translating(() -> scan.counts().isPresent()
                 ? new FixedPageSource(List.of(new GroupCounts(scan, background).page(columns)))
-                : rows(scan.narrowedTo(joins.getCurrentPredicate()), (RangeSplit) split, columns, joins, memory));
+                : rows(
+                        scan.narrowedTo(MissedInfinity.keptByJoins(joins.getCurrentPredicate())),
+                        (RangeSplit) split,
+                        columns,
+                        joins,
+                        memory));
     }
 
     private ConnectorPageSource rows(
@@ -63,15 +68,17 @@ final class PageSources implements ConnectorPageSourceProvider {
             return new SplitPages(
                     new ReadAhead(scan.location(), pieces, background),
                     new FileReaders(table, columns, scan.filter(), types),
-                    page -> Failures.translating(() -> requireNoMissedZero(page, columns, split, joins)),
+                    page -> Failures.translating(() -> requireNoneMissed(page, columns, split, joins)),
                     memory);
         }
     }
 
-    private static SourcePage requireNoMissedZero(
+    private static SourcePage requireNoneMissed(
             SourcePage page, List<TableColumn> columns, RangeSplit split, DynamicFilter joins) {
         Stream.concat(split.missed().stream(), MissedZero.byJoins(joins).stream())
                 .forEach(zero -> zero.requireAbsentFrom(page.getBlock(columns.indexOf(zero.column()))));
+        MissedInfinity.byJoins(joins)
+                .forEach(missed -> missed.requireAbsentFrom(page.getBlock(columns.indexOf(missed.column()))));
         return page;
     }
 }

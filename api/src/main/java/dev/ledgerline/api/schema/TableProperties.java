@@ -21,6 +21,9 @@ public final class TableProperties {
     /** {@code true} lets Iceberg's own writers append through the catalog. */
     public static final String ICEBERG_APPENDS = "iceberg.appends";
 
+    /** {@code true} commits a stream's append without the files that break a rule of the table. */
+    public static final String ICEBERG_SKIP_UNFIT = "iceberg.skipUnfitFiles";
+
     /** How far behind a load through Iceberg's real manifests may be, as an ISO 8601 period. Without it, none is. */
     public static final String ICEBERG_LAG = "iceberg.lag";
 
@@ -37,6 +40,7 @@ public final class TableProperties {
     static final List<String> SETTINGS = List.of(
             ISOLATION,
             ICEBERG_APPENDS,
+            ICEBERG_SKIP_UNFIT,
             ICEBERG_LAG,
             DELETION_VECTORS,
             REQUIRE_FILES,
@@ -161,7 +165,7 @@ public final class TableProperties {
             throw LedgerlineException.badRequest(
                     "The property " + name + " needs a text of at most " + MAX_VALUE_LENGTH + " whole characters.");
         }
-        for (String flag : List.of(ICEBERG_APPENDS, DELETION_VECTORS)) {
+        for (String flag : List.of(ICEBERG_APPENDS, ICEBERG_SKIP_UNFIT, DELETION_VECTORS)) {
             if (name.equalsIgnoreCase(flag)
                     && !(name.equals(flag) && (value.equals("true") || value.equals("false")))) {
                 throw LedgerlineException.badRequest("Give it as %1$s=true or %1$s=false, in %2$s."

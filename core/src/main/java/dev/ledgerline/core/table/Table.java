@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
@@ -38,6 +37,7 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.TableResolver.Served;
 import dev.ledgerline.core.upkeep.erasure.Erasure;

@@ -22,8 +22,11 @@ import dev.ledgerline.rows.source.Source;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +69,7 @@ public final class Append {
             CommitOptions commit = options.commit().withStoredAfter(table.position());
             NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
             List<DataFile> entries = stored.entries();
-            CommitResult result = commitOrDiscard(info, stored, commit);
+            CommitResult result = commitOrDiscard(info, stored, Set.of(), commit);
             long version = result.version();
             if (result.skipped()) {
                 if (!result.followsLostReply()) {
@@ -82,6 +85,39 @@ public final class Append {
                     existing == null ? definition : null,
                     absences.byColumn(),
                     false);
+        }
+    }
+
+    /** Writes the rows of some live files anew, and removes those files in the same commit. */
+    public AppendReport replace(List<Path> files) {
+        if (options.commit().app() != null) {
+            throw LedgerlineException.badRequest("A replacement takes no epoch. A repeat is refused without one.");
+        }
+        TableInfo info = table.describe();
+        requireAgreement(info.definition());
+        OwnFiles own = new OwnFiles(table, info);
+        Map<String, Path> byPath = new LinkedHashMap<>();
+        for (Path file : files) {
+            DataFile entry = own.entryOf(file)
+                    .orElseThrow(() -> LedgerlineException.badRequest(
+                            file + " is no live file of the table, so it cannot be replaced. Nothing was written."));
+            byPath.put(entry.path(), file);
+        }
+        try (Engine engine = Engine.open()) {
+            List<LocalFile> written = new ArrayList<>();
+            Absences absences = write(engine, info.definition(), info, List.copyOf(byPath.values()), written);
+            // The removed files count as read, so a change of their rows meanwhile is a conflict.
+            CommitOptions commit = options.commit()
+                    .withStoredAfter(table.position())
+                    .withReadVersion(info.version())
+                    .withWhere("FALSE");
+            NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
+            List<DataFile> entries = stored.entries();
+            long version =
+                    commitOrDiscard(info, stored, byPath.keySet(), commit).version();
+            stored.keep();
+            return new AppendReport(
+                    version, LocalFile.rowsOf(entries), entries.size(), null, absences.byColumn(), false);
         }
     }
 
@@ -252,9 +288,9 @@ public final class Append {
                 .toList();
     }
 
-    private CommitResult commitOrDiscard(TableInfo info, NewFiles stored, CommitOptions commit) {
+    private CommitResult commitOrDiscard(TableInfo info, NewFiles stored, Set<String> removed, CommitOptions commit) {
         try {
-            return commit(info, stored.entries(), stored::guard, commit);
+            return commit(info, stored.entries(), removed, stored::guard, commit);
         } catch (LedgerlineException e) {
             stored.discardIfRefused(e);
             throw e;
@@ -265,7 +301,11 @@ public final class Append {
     private CommitResult commitOnce(TableInfo info, List<DataFile> entries) {
         try {
             return commit(
-                    info, entries, UnaryOperator.identity(), options.commit().withRefuseRemoved(true));
+                    info,
+                    entries,
+                    Set.of(),
+                    UnaryOperator.identity(),
+                    options.commit().withRefuseRemoved(true));
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
@@ -279,13 +319,17 @@ public final class Append {
     }
 
     private CommitResult commit(
-            TableInfo info, List<DataFile> entries, UnaryOperator<Actions> guard, CommitOptions commit) {
-        if (entries.isEmpty() && commit.epoch() == null) {
+            TableInfo info,
+            List<DataFile> entries,
+            Set<String> removed,
+            UnaryOperator<Actions> guard,
+            CommitOptions commit) {
+        if (entries.isEmpty() && removed.isEmpty() && commit.epoch() == null) {
             return CommitResult.at(info.version());
         }
         return table.withId(info.id())
                 .commitForResult(
-                        guard.apply(Actions.of(entries, List.of())),
+                        guard.apply(Actions.of(entries, removed)),
                         (commit.operation() == null ? commit.withOperation("append") : commit)
                                 .withSchemaVersion(info.version()));
     }

@@ -1,22 +1,25 @@
 package dev.ledgerline.server.iceberg;
 
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import static dev.ledgerline.server.iceberg.Client.Skill.EMPTY_MANIFESTS;
+import static dev.ledgerline.server.iceberg.Client.Skill.LACKED_COLUMNS;
+import static dev.ledgerline.server.iceberg.Client.Skill.NARROW_BLOOM_FILTERS;
+import static dev.ledgerline.server.iceberg.Client.Skill.NARROW_NUMBERS;
 import static dev.ledgerline.server.iceberg.Client.Skill.NO_IDS;
 import static dev.ledgerline.server.iceberg.Client.Skill.TWO_LEVEL_LISTS;
-import static dev.ledgerline.server.iceberg.Client.Skill.LACKED_COLUMNS;
-import static dev.ledgerline.server.iceberg.Client.Skill.NARROW_NUMBERS;
-import static dev.ledgerline.server.iceberg.Client.Skill.NARROW_BLOOM_FILTERS;
-import static dev.ledgerline.server.iceberg.Client.Skill.EMPTY_MANIFESTS;
+
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.CharPadding;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
+import dev.ledgerline.api.schema.FieldNode;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.server.http.Exchange;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a load tells of a client that plans for itself, with what that client is tested to read rightly. It is kept from
@@ -94,11 +97,32 @@ public enum Client {
     /** Refuses a table that the client would misread even with the right files. */
     public void requireReadable(TableDefinition table) {
         CharPadding.requireRemoved(table);
+        if (loadsByPyIceberg()) {
+            requireUnmistakableFields(table);
+        }
         for (Field column : table.partitionColumns()) {
             if (loadsByPyIceberg() && column.type() == DataType.Primitive.DOUBLE) {
                 throw LedgerlineException.badRequest(
                         "PyIceberg rounds the doubles in manifests to 32 bits, and would leave out partitions of '"
                                 + column.name() + "'. Use this catalog without warehouse=manifests.");
+            }
+        }
+    }
+
+    /** Polars skips row groups by the statistics that a file has under the name which a struct's field shows. */
+    private static void requireUnmistakableFields(TableDefinition table) {
+        for (FieldNode struct : table.nodes().stream().flatMap(FieldNode::all).toList()) {
+            Set<String> stored = new HashSet<>();
+            struct.children().forEach(child -> stored.add(child.field().physicalName()));
+            table.history().droppedFrom(struct.id()).forEach(dropped -> stored.add(dropped.physicalName()));
+            for (FieldNode child : struct.children()) {
+                Field field = child.field();
+                if (!field.name().equals(field.physicalName()) && stored.contains(field.name())) {
+                    throw LedgerlineException.badRequest(
+                            ("The field '%s' of '%s' has a name that another had, so Polars would filter it by that one's values."
+                                            + " Rename it, or use this catalog without warehouse=manifests.")
+                                    .formatted(field.name(), struct.field().name()));
+                }
             }
         }
     }
@@ -114,8 +138,8 @@ public enum Client {
             return Reader.isPyIceberg(exchange) ? PYICEBERG : Reader.claimsNameMapping(exchange) ? BY_MAPPING : ANY;
         }
         return Stream.of(SPARK, TRINO, POLARS)
-                .filter(client ->
-                        client.name().equalsIgnoreCase(engine) && client.loadsByPyIceberg() == Reader.isPyIceberg(exchange))
+                .filter(client -> client.name().equalsIgnoreCase(engine)
+                        && client.loadsByPyIceberg() == Reader.isPyIceberg(exchange))
                 .findFirst()
                 .orElseThrow(() -> LedgerlineException.badRequest(
                         "The header " + HEADER + " can only be spark, trino or polars, sent by that engine."));

@@ -20,13 +20,11 @@ import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.Pages;
 import dev.ledgerline.parquet.StoredChunk;
 import dev.ledgerline.parquet.StoredFloats;
-import dev.ledgerline.parquet.StoredFooter;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.DoublePredicate;
@@ -214,7 +212,7 @@ final class FileCheck {
         if (hazard.cause() == Hazard.Cause.FOREIGN_IDS) {
             return LedgerlineException.badRequest(
                     ("%s/%s %s, so Iceberg would give wrong values for it. Copy its rows with"
-                                    + " 'ledgerline append' and remove it, or read the table with Ledgerline's Spark connector.")
+                                    + " 'ledgerline append --replace', or read the table with Ledgerline's Spark connector.")
                             .formatted(folder.location(), path, hazard.problem()));
         }
         return LedgerlineException.badRequest("%s/%s %s, so Iceberg may give wrong rows for it. %s"
@@ -258,7 +256,7 @@ final class FileCheck {
             if (!PyIcebergPartitions.arrives(column.type(), partition, index, selected)) {
                 String remedy = PyIcebergPartitions.arrives(column.type(), partition, index, true)
                         ? "Add it to selected_fields, since the filter names it"
-                        : "Leave it out of the scan and its filter, or write the file's rows anew with 'ledgerline append' and remove it";
+                        : "Leave it out of the scan and its filter, or write the file's rows anew with 'ledgerline append --replace'";
                 throw LedgerlineException.badRequest(
                         "%s/%s does not hold the partition column '%s', and PyIceberg would fill in a wrong value. %s."
                                 .formatted(footers.folderOf(entry).location(), entry.path(), column.name(), remedy));
@@ -271,7 +269,7 @@ final class FileCheck {
         return LedgerlineException.badRequest(
                 ("%s/%s has no Parquet field ids, and a selected column that is a struct or is not where its id says."
                                 + " Iceberg's generic, Arrow and Flink readers would give wrong values for it. Select other columns, or copy its rows with"
-                                + " 'ledgerline append' and remove it. If this client is Spark, set the catalog property header.%s=true.")
+                                + " 'ledgerline append --replace'. If this client is Spark, set the catalog property header.%s=true.")
                         .formatted(footers.folderOf(entry).location(), entry.path(), Reader.HEADER));
     }
 }

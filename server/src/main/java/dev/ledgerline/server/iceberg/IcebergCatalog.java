@@ -201,8 +201,9 @@ public final class IcebergCatalog {
 
     private void append(Exchange exchange, Table table, AppendRequest request) {
         boolean isPyIceberg = Reader.isPyIceberg(exchange);
-        OwnSnapshot own = new OwnSnapshot(
-                request.head(), appends.commit(table, request, exchange.access().sender(), isPyIceberg));
+        long version = appends.commit(
+                table, request, exchange.access().sender(), isPyIceberg, PlannedVersion.of(exchange, table.id()));
+        OwnSnapshot own = new OwnSnapshot(request.head(), version);
         own.remember(exchange, LoadedVersion.pathOf(exchange, tablesOf(exchange)));
         sendCommitted(exchange, table, table.describeWithMarks(At.newest()), own);
     }
@@ -236,7 +237,7 @@ public final class IcebergCatalog {
     }
 
     /** The path below which the request names its table. */
-    private static String tablesOf(Exchange exchange) {
+    static String tablesOf(Exchange exchange) {
         String namespace = URLEncoder.encode(exchange.path().text("namespace"), StandardCharsets.UTF_8);
         return ROOT + "/v1" + TABLES.replace("{namespace}", namespace);
     }

@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg;
 
-import dev.ledgerline.server.iceberg.Client.Skill;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.core.cache.ImportedFiles;
@@ -12,6 +11,7 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.Hazard;
+import dev.ledgerline.server.iceberg.Client.Skill;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -78,7 +78,8 @@ public final class Misreadings {
         }
     }
 
-    private static List<Selection> withoutKnown(List<Selection> listed, boolean believesEntries, Supplier<SoundFiles> sound) {
+    private static List<Selection> withoutKnown(
+            List<Selection> listed, boolean believesEntries, Supplier<SoundFiles> sound) {
         List<Selection> unknown = new ArrayList<>();
         for (Selection some : listed) {
             RoaringBitmap rows = some.rows().clone();

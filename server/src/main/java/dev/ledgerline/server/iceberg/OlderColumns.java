@@ -29,8 +29,9 @@ final class OlderColumns {
     static final String BLOOM_FILTER = "has a Bloom filter from before a column was widened, which Trino misreads."
             + " Rewrite its rows, or from Spark send the header " + Client.HEADER;
 
-    private static final String OTHER_ROUTE = ", which PyIceberg misjudges. Use the catalog without warehouse=manifests,"
-            + " or from Polars send the header " + Client.HEADER;
+    private static final String OTHER_ROUTE =
+            ", which PyIceberg misjudges. Use the catalog without warehouse=manifests,"
+                    + " or from Polars send the header " + Client.HEADER;
 
     private final TableDefinition table;
     private final Client client;
@@ -87,7 +88,12 @@ final class OlderColumns {
     }
 
     private Optional<String> firstOf(Set<Integer> ids) {
-        return ids.stream().sorted().map(scalars::get).filter(Objects::nonNull).map(Leaf::name).findFirst();
+        return ids.stream()
+                .sorted()
+                .map(scalars::get)
+                .filter(Objects::nonNull)
+                .map(Leaf::name)
+                .findFirst();
     }
 
     private Set<Integer> in32Bits(ColumnLookup.Gaps gaps) {

@@ -1,13 +1,11 @@
 package dev.ledgerline.iceberg;
 
-import org.apache.iceberg.Snapshot;
-import dev.ledgerline.api.KnownBug;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -21,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expressions;
@@ -33,6 +32,7 @@ import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Spark, Flink and Iceberg's own reader plan from real manifests, and agree with {@code ledgerline query} or fail. */
@@ -217,7 +217,10 @@ class ManifestsTest extends StockSpark {
     }
 
     private static void changes(String table, Map<String, String> range) {
-        spark.read().options(range).table("mapped.default." + table + ".changes").collectAsList();
+        spark.read()
+                .options(range)
+                .table("mapped.default." + table + ".changes")
+                .collectAsList();
     }
 
     @ParameterizedTest

@@ -14,7 +14,14 @@ import org.apache.avro.Schema;
  * @param partitions their summary in Avro, which nobody changes
  */
 record Manifest(
-        String location, int bytes, int specId, boolean hasDeletes, int files, long rows, long fileBytes, ByteBuffer partitions) {
+        String location,
+        int bytes,
+        int specId,
+        boolean hasDeletes,
+        int files,
+        long rows,
+        long fileBytes,
+        ByteBuffer partitions) {
     /** The same for all entries, so that a manifest serves any version. A delete applies to data of its own number. */
     static final long SEQUENCE_NUMBER = 1;
 

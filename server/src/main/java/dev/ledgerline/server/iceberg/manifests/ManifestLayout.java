@@ -1,7 +1,7 @@
 package dev.ledgerline.server.iceberg.manifests;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -31,7 +31,8 @@ record ManifestLayout(
 
     static ManifestLayout of(TableDefinition table, long files, int specId) {
         IcebergSchema schema = new IcebergSchema(table);
-        JsonNode spec = specId == SPEC_ID ? schema.partitionSpec(SPEC_ID).get("fields") : JsonNodeFactory.instance.arrayNode();
+        JsonNode spec =
+                specId == SPEC_ID ? schema.partitionSpec(SPEC_ID).get("fields") : JsonNodeFactory.instance.arrayNode();
         List<DataType> types =
                 table.partitionColumns().stream().map(Field::type).toList();
         String entry = """

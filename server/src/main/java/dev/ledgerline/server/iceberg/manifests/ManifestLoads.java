@@ -1,17 +1,12 @@
 package dev.ledgerline.server.iceberg.manifests;
 
-import java.util.List;
-import java.util.Map;
-import java.util.EnumMap;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
+import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
@@ -23,11 +18,16 @@ import dev.ledgerline.server.iceberg.IcebergCatalog;
 import dev.ledgerline.server.iceberg.ManifestWarehouse;
 import dev.ledgerline.server.iceberg.manifests.Publisher.Publication;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,7 +123,8 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
             return slow.next(load, () -> withStored(load, now -> publishUnlessServed(now, load.client)));
         } else if (stored.isEnding(leftMillis)) {
             var unused = slow.current(
-                            load, () -> IoClass.UPKEEP.call(() -> withStored(load, now -> publishAhead(now, load.client))))
+                            load,
+                            () -> IoClass.UPKEEP.call(() -> withStored(load, now -> publishAhead(now, load.client))))
                     .exceptionally(failure -> {
                         LOG.warn("The manifests of {} were not written ahead: {}", load.table, failure.getMessage());
                         return latest.orElseThrow();
@@ -134,7 +135,8 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
 
     private Publication withStored(Load load, Function<StoredPublications, Publication> work) {
         return with(
-                load, (table, newest) -> work.apply(new StoredPublications(publisher.foldersOf(newest), table, newest)));
+                load,
+                (table, newest) -> work.apply(new StoredPublications(publisher.foldersOf(newest), table, newest)));
     }
 
     private Publication publishUnlessServed(StoredPublications stored, Client client) {
@@ -145,7 +147,8 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
 
     /** For all the busy kinds of client at once, since the new version ends the publications of each. */
     private Publication publishAhead(StoredPublications stored, Client client) {
-        long sinceNanos = platform.nanoTime() - StoredPublications.lagOf(stored.newest()).toNanos();
+        long sinceNanos =
+                platform.nanoTime() - StoredPublications.lagOf(stored.newest()).toNanos();
         List<Client> others = Stream.of(Client.values())
                 .filter(other -> {
                     Long lastNanos = cache.peek(new LastLoad(stored.newest().id(), other));

@@ -112,6 +112,13 @@ final class ManifestWriter {
         ByteBuffer content = file.finish();
         int bytes = content.remaining();
         return new Manifest(
-                store.apply(content), bytes, specId, hasDeletes, files, rows, fileBytes, ByteBuffer.wrap(partitions.summary()));
+                store.apply(content),
+                bytes,
+                specId,
+                hasDeletes,
+                files,
+                rows,
+                fileBytes,
+                ByteBuffer.wrap(partitions.summary()));
     }
 }

@@ -1,15 +1,11 @@
 package dev.ledgerline.server.iceberg.manifests;
 
-import org.roaringbitmap.RoaringBitmap;
-import dev.ledgerline.server.iceberg.Client.Skill;
-import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.core.run.codec.Vector;
-import dev.ledgerline.core.run.codec.DoubleVector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
+import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -20,11 +16,14 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StoredVectors;
+import dev.ledgerline.core.run.codec.DoubleVector;
+import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders.Generation;
 import dev.ledgerline.core.write.commit.KeySearch;
 import dev.ledgerline.parquet.PositionDeletes;
+import dev.ledgerline.server.iceberg.Client.Skill;
 import dev.ledgerline.server.iceberg.FileValues;
 import dev.ledgerline.server.iceberg.Misreadings;
 import dev.ledgerline.server.iceberg.SoundFiles;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Stores the manifests of pieces of one version, with a position delete file for each deletion vector. Thread-safe.

@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg.manifests;
 
-import dev.ledgerline.core.store.RetentionClock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ledgerline.api.At;
@@ -16,6 +15,7 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.WaitingThreads;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
@@ -135,7 +135,9 @@ final class Publisher {
 
     private List<Manifest> manifestsOf(Shelf shelf, TableInfo version, View view, int atOnce) {
         ManifestLayout layout = ManifestLayout.of(version.definition(), version.liveFiles(), ManifestLayout.SPEC_ID);
-        ManifestLayout flat = version.partitionBy().isEmpty() ? layout : ManifestLayout.of(version.definition(), version.liveFiles(), ManifestLayout.FLAT_SPEC_ID);
+        ManifestLayout flat = version.partitionBy().isEmpty()
+                ? layout
+                : ManifestLayout.of(version.definition(), version.liveFiles(), ManifestLayout.FLAT_SPEC_ID);
         String shape = KeySearch.hash(List.of(
                         layout.header(),
                         layout.statistics(),

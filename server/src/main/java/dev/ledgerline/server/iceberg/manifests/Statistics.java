@@ -1,6 +1,5 @@
 package dev.ledgerline.server.iceberg.manifests;
 
-import dev.ledgerline.server.iceberg.Client;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.FieldNode;
@@ -19,6 +18,7 @@ import dev.ledgerline.core.run.codec.DoubleVector;
 import dev.ledgerline.core.run.codec.Kind;
 import dev.ledgerline.core.run.codec.LongVector;
 import dev.ledgerline.core.run.codec.Vector;
+import dev.ledgerline.server.iceberg.Client;
 import dev.ledgerline.server.iceberg.FileValues;
 import java.util.ArrayList;
 import java.util.Comparator;

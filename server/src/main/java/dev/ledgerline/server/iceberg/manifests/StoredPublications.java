@@ -1,11 +1,10 @@
 package dev.ledgerline.server.iceberg.manifests;
 
 import dev.ledgerline.api.At;
-import java.util.Map;
-import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
 import dev.ledgerline.core.write.commit.KeySearch;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
