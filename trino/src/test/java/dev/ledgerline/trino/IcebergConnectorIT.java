@@ -164,8 +164,8 @@ class IcebergConnectorIT {
 
     @Test
     void listsOfTwoLevelsAreReadByATrinoThatNamesItself() throws IOException {
-        Path file = Path.of("../rows/src/test/resources/two-level-lists.parquet")
-                .toAbsolutePath();
+        Path file =
+                Path.of("../rows/src/test/resources/two-level-lists.parquet").toAbsolutePath();
         product.output("append", "lists", file.toString());
         commit("lists", file, "");
 

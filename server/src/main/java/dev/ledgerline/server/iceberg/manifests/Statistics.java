@@ -182,7 +182,8 @@ final class Statistics {
         void putBound(int id, DataType type, Vector bounds, int index, boolean isUpper) {
             int before = pairs.size;
             pairs.writeZigzag(id);
-            if (hasFullDecimals && type instanceof DataType.Decimal
+            boolean isFull = hasFullDecimals && type instanceof DataType.Decimal;
+            if (isFull
                     ? BinaryValues.writeFullDecimal(bounds, index, pairs)
                     : BinaryValues.writeBound(type, bounds, index, isUpper, pairs)) {
                 count++;
