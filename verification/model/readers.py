@@ -253,9 +253,15 @@ class PolarsByManifests(PyIceberg):
     }
 
     def rows(self, read: Read) -> list[list[Any]]:
-        frame = pl.scan_iceberg(self.load(_named(read, "@")), reader_override="native")
+        table = self.load(_named(read, "@"))
+        frame = pl.scan_iceberg(table, reader_override="native")
         try:
             return flat(read.names, polars_filters.apply(frame, read.where).to_pylist())
+        except FileNotFoundError as missing:
+            # Its message has only the end of the path, without the reason.
+            end = str(missing).split("...")[-1].split(" (set ")[0]
+            paths = [task.file.file_path for task in table.scan().plan_files()]
+            raise FileNotFoundError([path for path in paths if path.endswith(end)] or missing) from missing
         except pl.exceptions.PanicException as panic:
             raise RuntimeError(panic) from panic
 

@@ -89,7 +89,7 @@ class WrongClockTest {
             folders.put(expired, "a.avro", ByteBuffer.allocate(1));
 
             loadingWithClockOff(folder, Duration.ofHours(5), load -> {
-                load.get();
+                assertThat(load.get().path("current-snapshot-id").asLong()).isEqualTo(1);
                 Served.await("the load's sweep", () -> !Files.exists(Path.of(folders.locationOf(expired, "a.avro"))));
             });
 
