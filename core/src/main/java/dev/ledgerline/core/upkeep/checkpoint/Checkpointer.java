@@ -278,10 +278,7 @@ public final class Checkpointer {
                     draft -> !draft.isCheckpointDue());
         } else if (hasFoldedDueVersion(head) || !pipeline.writeDue()) {
             // Commits need only a later root.
-            TableState newest = table.head().peek();
-            if (pipeline.write(newest)) {
-                skipped.passedOverBy(newest);
-            }
+            writeNewest();
         }
     }
 
@@ -310,6 +307,13 @@ public final class Checkpointer {
             throw LedgerlineException.busy("Cleanup overtook the repair of " + table.name() + ". Try again.");
         }
         LOG.info("Repaired {}", table.name());
-        pipeline.write(table.head().peek());
+        writeNewest();
+    }
+
+    private void writeNewest() {
+        TableState newest = table.head().peek();
+        if (pipeline.write(newest)) {
+            skipped.passedOverBy(newest);
+        }
     }
 }
