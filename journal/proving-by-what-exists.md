@@ -42,6 +42,11 @@ Simulated, with one round trip for each request (`TakeoverCostTest`):
 
 All tables share a look. A tenure has records once one of its terms was revoked, or with witnesses.
 
+## Checks
+
+`setback.pml` and `fences.pml` catch each of eleven removed steps. The three scripts of the testers and their controls pass on real processes.
+So did a storm of 100 s on MinIO with lost records, in which starts of four coordinators alternated between 0.5.0 and this build: 320 writes, 313 reads, 29 terms.
+
 ## What is left
 
 - A store that is set back in the moments between a takeover's records and its fence has lost both records, and the deposed sequencer can confirm a slot that the fence leaves out. So can a record's write that is in flight across the set-back, lands in both series during a takeover, and is found by a listing.

@@ -20,4 +20,4 @@ Each coordinator keeps as many as it has open tables times the number of members
 
 **Test** `FullStoreTest.everyTableOfAnEndedTenureIsRead` and `soIsATableWhoseRenameTookTheLastRoom`.
 
-**Cost** 0.5 to 32 MiB in a store that can fill, and a listing a minute. Once the pieces are spent, such a table gets `busy` until there is room.
+**Cost** 0.5 to 32 MiB in a store that can fill, and a listing a minute. A full MinIO takes seconds to refuse a conditional write, so there such a read took up to 6 s on overloaded cores. The first took 20 s while a record was still tried three times. Once the pieces are spent, such a table gets `busy` until there is room.

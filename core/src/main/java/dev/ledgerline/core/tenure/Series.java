@@ -312,7 +312,7 @@ final class Series {
                         return true;
                     }
                 } catch (StoreException e) {
-                    if (++failures == FAILED_WRITES) {
+                    if (++failures == FAILED_WRITES || StoreException.tellsOfFullStore(e)) {
                         throw e;
                     }
                 }
