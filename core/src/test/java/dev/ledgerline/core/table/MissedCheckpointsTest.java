@@ -1,9 +1,5 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.plan.KeyRange;
-import dev.ledgerline.core.condition.Condition;
-import dev.ledgerline.api.TableChange;
-import dev.ledgerline.core.store.FaultyStore;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,9 +8,13 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.TableChange;
+import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.log.replay.RootName;
+import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.runtime.Cores;
+import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
@@ -103,7 +103,10 @@ class MissedCheckpointsTest {
             assertThat(rootsOfASuccessor(fixture, 96 << 20)).contains(20L, 40L, 60L, 80L, 100L, 120L);
 
             for (long version : new long[] {20, 39, 100, 121}) {
-                Map<String, Long> files = fixture.table().reading(At.version(version), view -> TableFixture.plan(fixture.ledger(), view, Condition.ALL, KeyRange.ALL));
+                Map<String, Long> files = fixture.table()
+                        .reading(
+                                At.version(version),
+                                view -> TableFixture.plan(fixture.ledger(), view, Condition.ALL, KeyRange.ALL));
                 assertThat(files).isEqualTo(fixture.model.at(version));
             }
             assertThat(fixture.table().verify().problems()).isEmpty();
@@ -122,7 +125,9 @@ class MissedCheckpointsTest {
             predecessor.checkpointDue();
             predecessor.planner().close();
 
-            assertThat(rootsOfASuccessor(fixture, 288 << 20)).as("the versions with a root").contains(20L, 40L, 60L, 80L, 100L);
+            assertThat(rootsOfASuccessor(fixture, 288 << 20))
+                    .as("the versions with a root")
+                    .contains(20L, 40L, 60L, 80L, 100L);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.ledgerline.core.upkeep.checkpoint;
 
-import dev.ledgerline.core.log.replay.Relayout;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.replay.Relayout;
 import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunRef;
