@@ -186,9 +186,11 @@ class TakeoverRacesTest {
         successor.pauseAt(
                 Kind.CREATE.of("/fence"), () -> cluster.store.objects().delete(cluster.objects("")));
 
-        var unused = catchThrowable(() -> TableFixture.takeOver(successor.table()));
+        TableLog log = successor.table().log();
 
-        assertRefused(ErrorCode.CORRUPT, () -> sendUnread(successor, Edit.add("late", 1), CommitOptions.NONE));
+        assertRefused(ErrorCode.CORRUPT, () -> log.takeover().inherit(log.head().peek(), "successor"));
+
+        assertThat(log.leadership().sequencer()).isNull();
     }
 
     @ParameterizedTest(name = "after {0} commits")
