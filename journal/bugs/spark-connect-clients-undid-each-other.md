@@ -13,3 +13,6 @@ Fixed.
 **Test.** `StaleRowsTest.toAClientOfSparkConnectAnotherIsAnotherWriter` sets the tag as the server does.
 
 **Cost.** What one Connect session has read no longer guards another's write.
+
+**The fix lost a guard at first.** A model tester found that a client's `cache().collect()` no longer counted, so an overwrite from those rows removed another's append. Spark plans that scan on a thread without the client's tag, and the collect plans none.
+The listener now tells the client from the execution's own tags, and dates such a read by its query (`StaleRowsTest.aClientsCacheCountsThoughItsScanNamesNoClient`).

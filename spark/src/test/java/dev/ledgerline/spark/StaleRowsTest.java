@@ -16,6 +16,7 @@ import dev.ledgerline.spark.ReadsOfTheTargetTest.Detour;
 import dev.ledgerline.spark.UntracedRowsTest.Trip;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongConsumer;
@@ -318,6 +319,26 @@ class StaleRowsTest extends OnSpark {
         asClient(reader, () -> reader.table(table).collectAsList());
         asClient(reader, delete);
         assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+    }
+
+    @ParameterizedTest(name = "the client has read before: {0}")
+    @ValueSource(booleans = {false, true})
+    void aClientsCacheCountsThoughItsScanNamesNoClient(boolean isKnown) throws Exception {
+        String table = newTable();
+        String other = newTable();
+        SparkSession session = spark.newSession();
+        if (isKnown) {
+            asClient(session, () -> session.table(other).collectAsList());
+        }
+        Dataset<Row> cached = session.table(table).cache();
+        List<Row> rows = new ArrayList<>();
+        asClient(session, () -> rows.addAll(cached.collectAsList()));
+        appendOutside(table, 9, "z");
+
+        asClient(
+                session,
+                () -> assertRefused(table, () -> overwrite(table, session.createDataFrame(rows, cached.schema()))));
+        cached.unpersist();
     }
 
     @Test

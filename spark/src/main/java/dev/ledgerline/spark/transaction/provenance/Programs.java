@@ -23,8 +23,13 @@ final class Programs {
     }
 
     /** For a thread that works for {@code session}. */
-    synchronized Program running(SparkSession session) {
-        Matcher client = CLIENT.matcher(session.sparkContext().getJobTags().mkString(","));
+    Program running(SparkSession session) {
+        return of(session, session.sparkContext().getJobTags().mkString(","));
+    }
+
+    /** For work that had these job tags. A query that reads a cache plans no scan, so the listener may be first to ask. */
+    synchronized Program of(SparkSession session, String tags) {
+        Matcher client = CLIENT.matcher(tags);
         if (client.find() && !clients.containsKey(session)) {
             String id = client.group(1);
             clients.put(
@@ -34,11 +39,6 @@ final class Programs {
                             .findAny()
                             .orElseGet(() -> new Program(id)));
         }
-        return of(session);
-    }
-
-    /** For the listener, which hears of a query after its session has scanned a table. */
-    synchronized Program of(SparkSession session) {
         return clients.getOrDefault(session, application);
     }
 }

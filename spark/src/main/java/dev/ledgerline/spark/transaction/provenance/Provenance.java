@@ -60,6 +60,7 @@ import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRe
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
+import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionStart;
 import org.apache.spark.storage.RDDInfo;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
@@ -103,6 +104,7 @@ public final class Provenance extends SparkListener {
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
 
     private final Map<String, String> streamByExecution = new HashMap<>();
+    private final Map<Long, String> tagsByExecution = new HashMap<>();
 
     /** By a stream's id, where the code of its foreachBatch has written the running batch. */
     private final Map<String, Set<Source.Stored>> filledByBatch = new ConcurrentHashMap<>();
@@ -142,8 +144,8 @@ public final class Provenance extends SparkListener {
     /** With every read that has ended, and that of the micro-batch whose code runs on this thread. */
     public static TableMemory memoryUpToNow(TableRef table) {
         TableMemory memory = memory(table);
-        if (memory.isScanned()) {
-            SparkContext spark = SparkSession.active().sparkContext();
+        SparkContext spark = SparkSession.active().sparkContext();
+        if (of(spark).mayHaveRead(running(), table)) {
             catchUp(spark);
             RunningStatement.enclosingBatch().ifPresent(batch -> streamedBy(batch).stream()
                     .filter(table::isSameTable)
@@ -151,6 +153,12 @@ public final class Provenance extends SparkListener {
                             .streaming(batch.queryId(), of(spark).filledBy(batch, read), read.version())));
         }
         return memory;
+    }
+
+    /** Spark Connect plans the scan of a {@code cache()} on a thread that names no client. */
+    private boolean mayHaveRead(Program program, TableRef table) {
+        return program.memoryOf(table).isScanned()
+                || programs.application().memoryOf(table).isScanned();
     }
 
     private static synchronized Provenance of(SparkContext spark) {
@@ -167,7 +175,7 @@ public final class Provenance extends SparkListener {
         SparkContext spark = query.sparkSession().sparkContext();
         Provenance known = of(spark);
         Program program = known.programs.running(query.sparkSession());
-        if (program.memoryOf(target).isScanned()
+        if (known.mayHaveRead(program, target)
                 && (readsRdds(query)
                         || Trees.nodes(query.normalized(), LeafNode.class).stream()
                                 .anyMatch(Provenance::isFromProgram))) {
@@ -191,8 +199,8 @@ public final class Provenance extends SparkListener {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
     }
 
-    private static long madeAt(LeafNode leaf) {
-        return Trees.list(((LogicalPlan) leaf).output()).stream()
+    private static long madeAt(LogicalPlan plan) {
+        return Trees.list(plan.output()).stream()
                 .mapToLong(column -> column.exprId().id())
                 .max()
                 .orElse(Long.MAX_VALUE);
@@ -238,11 +246,11 @@ public final class Provenance extends SparkListener {
             } else if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof ChangeTable feed) {
                 sources.add(feed.known().isTimeTravel() ? new Source.TimeTravel(feed.known()) : feed.known());
             } else if (leaf instanceof LogicalRDD rows) {
-                addSources(madeAt(leaf), rows.rdd(), sources);
+                addSources(madeAt((LogicalPlan) leaf), rows.rdd(), sources);
             } else if (leaf instanceof ExternalRDD<?> objects) {
-                addSources(madeAt(leaf), objects.rdd(), sources);
+                addSources(madeAt((LogicalPlan) leaf), objects.rdd(), sources);
             } else if (isFromProgram(leaf)) {
-                sources.add(new Source.Untraced(Source.Way.DRIVER, madeAt(leaf)));
+                sources.add(new Source.Untraced(Source.Way.DRIVER, madeAt((LogicalPlan) leaf)));
             } else if (places.isEmpty() && !(leaf instanceof CTERelationRef)) {
                 sources.add(new Source.Other());
             }
@@ -376,9 +384,12 @@ public final class Provenance extends SparkListener {
     public void onOtherEvent(SparkListenerEvent event) {
         if (event instanceof Mark mark) {
             mark.heard().countDown();
+        } else if (event instanceof SparkListenerSQLExecutionStart start) {
+            tagsByExecution.put(start.executionId(), start.jobTags().mkString(","));
         } else if (event instanceof SparkListenerSQLExecutionEnd end) {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
-            Program program = programs.of(end.qe().sparkSession());
+            Program program = programs.of(
+                    end.qe().sparkSession(), Objects.toString(tagsByExecution.remove(end.executionId()), ""));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
                 note(
@@ -388,9 +399,10 @@ public final class Provenance extends SparkListener {
             }
             if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
                 for (LogicalPlan step : Trees.nodes(end.qe().normalized(), LogicalPlan.class)) {
-                    Places.writtenBy(step).ifPresent(destination -> noteCopies(end, step, destination));
+                    Places.writtenBy(step).ifPresent(destination -> noteCopies(program, end, step, destination));
                     Variables.setBy(end.qe(), step)
-                            .forEach(variable -> noteCopies(end, step, new Places.Destination(variable, true)));
+                            .forEach(
+                                    variable -> noteCopies(program, end, step, new Places.Destination(variable, true)));
                     Places.emptiedBy(step)
                             .ifPresent(place -> program.memories().values().forEach(memory -> memory.copies()
                                     .emptied(place)));
@@ -406,6 +418,12 @@ public final class Provenance extends SparkListener {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
                 for (Source source : handedOver(end)) {
                     if (source instanceof TableRef table) {
+                        // Does nothing unless the scan was planned for nobody, as that of a client's cache is.
+                        program.memoryOf(table)
+                                .scanning(
+                                        table.version(),
+                                        Source.Way.DRIVER,
+                                        madeAt(end.qe().analyzed()));
                         program.memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
                     } else if (source instanceof Source.Stored place) {
                         program.memories().values().forEach(memory -> memory.collectedFrom(place));
@@ -416,8 +434,8 @@ public final class Provenance extends SparkListener {
         }
     }
 
-    private void noteCopies(SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
-        Program program = programs.of(end.qe().sparkSession());
+    private void noteCopies(
+            Program program, SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
         // Such a command keeps its query out of its children.
         Set<Source> sources =
                 sourcesOf(end.qe(), write instanceof SaveIntoDataSourceCommand save ? save.query() : write);
