@@ -10,6 +10,8 @@ Fixed. It took a removal by hand, and a second copy of the very last slot that l
 
 **Fix** A term's first audit [comes before its first answer](../proving-by-what-exists.md#fences). An audit also misses the newest root, if that root's own slot is gone too.
 
-**Test** `TakeoverRacesTest.aLastSlotThatLandsAgainDoesNotHideThatItsFolderWasRemoved` and `norDoesAFenceThatLandsAfterTheRemoval`.
+At first it listed from the process's last audit on, as later ones do. A model tester found that a former sequencer thus listed its whole time as a follower, and took 6.3 s to take over after 7,500 slots. It now begins at the newest root.
+
+**Test** `TakeoverRacesTest.aLastSlotThatLandsAgainDoesNotHideThatItsFolderWasRemoved` and `norDoesAFenceThatLandsAfterTheRemoval`, and `aFormerSequencerListsNoMoreOfTheLogThanAnyHeir`.
 
 **Cost** One listing in each takeover.

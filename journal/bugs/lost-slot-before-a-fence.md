@@ -14,6 +14,8 @@ Fixed, as is a damaged slot anywhere among the last. The table answered `corrupt
 
 A bucket overwrites the damaged object. A directory deletes just that inode first, so two repairs cannot undo each other.
 
-**Test** `SlotCopiesTest.soIsOneThatOnlyAFenceFollows` and the three after it, and `ChangedStoreSimulationTest`. The fault check again takes the last slot whatever follows it, and now damages every third.
+A model tester then found that `verify` named such damage and left it, until the next commit had the copy pruned. It now mends the last slots first.
+
+**Test** `SlotCopiesTest.soIsOneThatOnlyAFenceFollows` and the four after it, and `ChangedStoreSimulationTest`. The fault check again takes the last slot whatever follows it, and now damages every third.
 
 **Cost** One listing when a reading fails on a slot.

@@ -33,7 +33,7 @@ public final class Audit {
         check.heedNotices();
         log.retryStandIns();
         if (listsSlots && known.identity() != null && check.requireBase(LogCheck.lastOf(known))) {
-            requireNoHoleUpTo(known);
+            requireNoHoleUpTo(known, auditedSlot);
             requireNoHoleAfter(known);
             auditedSlot = known.slot();
         }
@@ -46,18 +46,18 @@ public final class Audit {
     public void admit(TableState fenced) {
         check.together(() -> check.heedNoticesBeyond(fenced), () -> {
             if (fenced.identity() != null) {
-                requireNoHoleUpTo(fenced);
+                requireNoHoleUpTo(fenced, Long.MAX_VALUE);
             }
         });
     }
 
-    /** Covers what a process that starts now would replay, and what a root has passed since the last audit. */
-    private void requireNoHoleUpTo(TableState known) {
+    /** Covers what a process that starts now would replay, and what a root has passed {@code since} that slot. */
+    private void requireNoHoleUpTo(TableState known, long since) {
         RootName root = Roots.newestOf(known);
         long first = root == null ? known.firstSlot() : root.slot();
-        OptionalLong absent = log.listing().firstAbsent(Math.min(first, auditedSlot), known.slot());
+        OptionalLong absent = log.listing().firstAbsent(Math.min(first, since), known.slot());
         if (root != null
-                && root.slot() < auditedSlot
+                && root.slot() < since
                 && absent.equals(OptionalLong.of(first))
                 && history.hasRootAfter(first - 1)) {
             // The root's own slot is listed only in the root's place.

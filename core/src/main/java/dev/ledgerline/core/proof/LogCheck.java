@@ -130,6 +130,12 @@ public final class LogCheck {
         }
     }
 
+    /** Reads the last slots whole, and puts back what their copies make up for, before a later write has those pruned. */
+    public void mendLastSlots() {
+        log.milestones().reach().lastCopies().forEach(repair::mendWhole);
+        tryTo("put slots back", log::storeStandIns);
+    }
+
     private boolean isMended(String objectName) {
         return SlotName.parse(objectName)
                 .flatMap(name -> log.milestones().reach().lastCopies().stream()

@@ -514,6 +514,11 @@ public final class Head {
         }
     }
 
+    /** See {@link LogCheck#mendLastSlots}. */
+    public void mendLastSlots() {
+        check.mendLastSlots();
+    }
+
     /** See {@link LogCheck#mending}. */
     public <T> T mending(Supplier<T> reading) {
         return check.mending(reading);

@@ -164,6 +164,22 @@ class SlotCopiesTest {
         cluster.assertDurable();
     }
 
+    @ParameterizedTest(name = "remote: {0}")
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatOnlyVerifyReads(boolean remote) {
+        Node node = start("a", remote);
+        node.append(3);
+        String damaged = lastSlot();
+        byte[] bytes = objects.read(damaged);
+        TableFixture.takeOver(cluster.start().table());
+        node.assertCurrent();
+        objects.flipBit(damaged, bytes.length - 9);
+
+        assertThat(node.table().verify().problems()).isEmpty();
+
+        assertThat(objects.read(damaged)).isEqualTo(bytes);
+    }
+
     @Test
     void soIsOneThatOnlyTheHistoryNeeds() {
         Node node = cluster.start("a");

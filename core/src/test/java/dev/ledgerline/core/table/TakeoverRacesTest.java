@@ -224,6 +224,22 @@ class TakeoverRacesTest {
         assertRefused(ErrorCode.CORRUPT, () -> sendUnread(successor, Edit.add("twice", 1), CommitOptions.NONE));
     }
 
+    @Test
+    void aFormerSequencerListsNoMoreOfTheLogThanAnyHeir() {
+        TableLog former = sequencer.table().log();
+        former.head().audit();
+        succeed();
+        String passed = cluster.slotName(first + 1);
+        successor.append(9);
+        sequencer.assertCurrent();
+        cluster.store.objects().delete(cluster.objects(passed));
+
+        former.takeover().inherit(former.head().peek(), "sequencer");
+
+        assertThat(former.leadership().sequencer()).isNotNull();
+        assertRefused(ErrorCode.CORRUPT, former.head()::audit);
+    }
+
     private void loseLastFence() {
         cluster.store
                 .objects()
