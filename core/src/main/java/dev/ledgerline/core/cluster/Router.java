@@ -222,13 +222,13 @@ public final class Router {
     }
 
     /** Answers an heir that asks whether this process misses the sequencer too, which takes no table. Null for any other message. */
-    public static byte @Nullable [] secondOpinion(Peers peers, String table, byte[] message) {
+    public static byte @Nullable [] secondOpinion(Peers peers, Members members, String table, byte[] message) {
         Heirs.Motion motion = Envelope.MESSAGE.isIntact(message) ? open(message).motion() : null;
         if (motion == null || !motion.asksOnlyOpinionOf(peers.self())) {
             return null;
         }
         return Envelope.MESSAGE.seal(Reply.of(() -> {
-                    Heirs.requireMissed(peers, table, motion);
+                    Heirs.requireMissed(peers, members.majority(), table, motion);
                     return Pending.done(Reply.answering(Request.Answer.of(Request.NOTHING), null));
                 })
                 .finish());

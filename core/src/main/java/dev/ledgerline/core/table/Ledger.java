@@ -92,7 +92,7 @@ public final class Ledger implements AutoCloseable {
         this.root = root;
         this.resources = resources;
         this.planner = new Planner(resources);
-        this.members = new Members(root, resources.platform(), peers::self, peers::greet);
+        this.members = new Members(root, resources.platform(), peers::self, peers);
         StoreProbe probe = new StoreProbe(resources.platform(), members.id());
         this.catalog = new Catalog(root, resources);
         this.clock = TableLog.newClock(root, resources);

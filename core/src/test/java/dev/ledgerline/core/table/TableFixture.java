@@ -148,6 +148,15 @@ public final class TableFixture implements AutoCloseable {
         table.maintenance().audit(1, true);
     }
 
+    /** Both for all the tables that a coordinator has open. */
+    public static void followAndWatch(Ledger ledger) {
+        for (OpenTable open : ledger.openTables().all()) {
+            Table table = ledger.table(open.name());
+            follow(table);
+            tend(table);
+        }
+    }
+
     /** Tries to depose the sequencer, however well that is doing. */
     public static void takeOver(Table table) {
         table.router().takeOver(table.log().head().look());
