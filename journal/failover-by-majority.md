@@ -46,7 +46,8 @@ With the former rules 17 of its 20 cases failed, with waits as long as the split
 On processes, all on a machine with several times more threads than cores, so that no time counts:
 
 - storm/02 was served after 2.3 s. With a coordinator of 0.5.0 as the heir, it was served after 3.5 s.
-- storm/01 gave no verdict in two runs: once the coordinators were overloaded before the split, and once its proxies stalled.
+- storm/01 has not passed on MinIO, where it had three cores, which its load alone filled. Three runs gave no verdict, for refused reads or stalled proxies. **One failed:** the store already took over a second before the split, and the three waited 13.5 s. They then kept the table for the rest of a split of 65 s.
+- The same script on a directory passed, once, with waits of 1.3 to 2.1 s in its four splits. There 0.5.0 failed in the first split, with 9.6 s and until it healed.
 - One run of storm/01 showed a member of the smaller side taking a moving log, as the "silent successor" of a sequencer that it had lost. It now leaves a successor alone that may have a majority (`theSmallerSideLeavesTheSuccessorOfADeadSequencerAlone`).
 
 ## What it costs
@@ -64,4 +65,4 @@ On processes, all on a machine with several times more threads than cores, so th
 3. **A takeover's shared steps** are still made for each table: the proof of the store, the roll call, and one motion to the heir. `SuccessionTest.soDoesOneThatInheritsAHundredTables` is expected to fail.
 4. Upkeep that is due still takes a table that has been idle for five minutes, on either side of a split. That ends no tenure.
 5. A process that starts at a new address behind a partition is listed by the others within 10 s. Until then they may leave no signs for it, and it can end one tenure.
-6. Nothing was timed on idle cores.
+6. Nothing was timed on idle cores, and storm/01 has yet to pass on MinIO.

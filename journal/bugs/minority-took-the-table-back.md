@@ -10,6 +10,6 @@ Fixed. Listed as storm/01. Broke F1.
 
 **Fix** [Failover by majority](../failover-by-majority.md).
 
-**Test** `PartitionsTest.theLargerSideIsServedWhileOthersKeepTheSmallerBusy`, for three, five and seven members and five kinds of cut.
+**Test** `PartitionsTest.theLargerSideIsServedWhileOthersKeepTheSmallerBusy`, for three, five and seven members and five kinds of cut. The tester's script passes on a directory, and [has yet to on MinIO](../failover-by-majority.md#what-was-checked).
 
 **Cost** See the design.
