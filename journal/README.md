@@ -55,6 +55,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [How the client leaves a bad coordinator](client-failover.md)
 - [Working a backlog off](working-a-backlog-off.md)
 - [Proving by what exists](proving-by-what-exists.md)
+- [Failover by majority](failover-by-majority.md)
 
 ## Runs, indexes and plans
 
