@@ -31,6 +31,9 @@ Where information is lost on the way, the filter has two readings. Rows are give
 
 **Wrong guess.** Polars' `is_in` was first given its default meaning. The random test showed that `nulls_equal=True` arrives as the same expression.
 
+**Too strict at first.** A model tester found that `(kg > 2) != heavy` and `(kg > 2).is_null()` were refused, which 0.5.0 got right. Tests may now be compared, and be tested for null if they have one reading.
+`lit(True)` cannot be told from a negated empty `is_in`, so it stays refused where that matters.
+
 **Out of reach.** A plain Arrow table or reader, such as `to_table()`, goes through pyarrow's own scanner. DuckDB on a frame of `to_polars()` goes through Polars. Both have DuckDB's faults, as any such data has.
 
 **Test.** `test_filters.py` draws queries, and compares each with the library's own copy of the rows. `SEED` and `ROUNDS` lengthen it.

@@ -37,7 +37,7 @@ Readers refuse a file that has a column under its new name, unless it was import
 ## Cost
 
 Counted, not timed. Within S3, a folder's file takes four requests instead of two, of which one reads it whole. In a directory, a folder takes its size again.
-The row commands read all of a file that has a `crc32c`, and not only the columns that they need, until it is packed. A `chmod` of a folder's files has the next import copy them again.
+The row commands read all of a file that has a `crc32c`, and not only the columns that they need, until it is packed. A `chmod` of a folder's files, or [a new hard link](bugs/link-counts-as-a-change.md), has the next import copy them again.
 
 **Test.** `ImportsPropertyTest` changes a folder or an Iceberg table between and during imports, kills and overtakes them, and compares every version with the source's rows, also once the source is gone.
 Of 36 stories, one found a first import that answered `corrupt` after another had replaced its empty table. It now answers `conflict`.

@@ -13,7 +13,7 @@ A description gives the epochs of any retained version. So the writer steps back
 
 - If that commit has a higher epoch, the table never got this batch, and it is refused.
 - An append's rows are compared with that commit's files, as multisets, in the table's types.
-- A change is compared by fingerprint if its epoch is the last, and otherwise only by its kind.
+- A change is compared with the fingerprint in that commit's line of the history, and that of the last epoch even once the commit has expired. If 0.5.0 wrote the commit or serves the history, an earlier epoch shows only its kind.
 
 The writer cannot tell, and skips as before, if that version has expired, its files cannot be read with the writer's rights, columns were renamed, dropped or widened since, or a restore, recovery or import has set epochs since.
 So does the command if its input files are gone. Writers that use the API or Iceberg directly are not compared.

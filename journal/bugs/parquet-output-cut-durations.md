@@ -13,3 +13,6 @@ Fixed.
 **Test.** `QueryTest.aParquetFileHoldsTheResultExactlyOrIsRefused`.
 
 **Cost.** Such a result is kept once, and read twice more.
+
+**A slip in the fix,** found by a model tester. Values were compared as text, so 36 hours, which come back as `1 day 12:00:00`, were refused. Durations are now compared as values, unless their column also holds a rough time of day.
+`QueryTest.aParquetFileHoldsDurationsOfMoreThanADay` tests it, and took over the 2,000 hours whose refusal the first test expected.

@@ -11,3 +11,6 @@ Fixed. A false alarm.
 **Test.** `RecoverTest.importedFilesMoveIntoTheTablesFolder`.
 
 **Cost.** Such a table is treated as one whose columns were widened, though its files may all have the wider types.
+
+**A slip in the fix,** found by a model tester. The history that a recovery stored said that the table came without column mapping. Java ignores that until a column is changed, but Python believed it, and refused files with a dropped column whose name was used again.
+It now states the truth, which also serves the package of 0.5.0. `FieldIdsTest.aRecoveredImportStatesWhetherItCameWithMapping` tests it.

@@ -5,6 +5,7 @@ import itertools
 import json
 import operator
 import tempfile
+import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date
@@ -211,6 +212,7 @@ class ChangesTest(WithWorker):
         for epoch, call in calls.items():
             self.assertTrue(call(EVERY_TYPE, epoch).skipped)
             self.assertRaisesRegex(ledgerline.ConflictError, "without it", call, EVERY_TYPE, epoch - 1)
+            self.assertRaisesRegex(ledgerline.ConflictError, "no repeat.*above 8", call, other, epoch)
         self.assertRaisesRegex(ledgerline.ConflictError, "other rows", calls[2], other, 2)
         self.assertRaisesRegex(ledgerline.ConflictError, "other rows", calls[4], EVERY_TYPE, 2)
         self.assertEqual(table.version(), 4)
@@ -219,6 +221,32 @@ class ChangesTest(WithWorker):
         calls[2](other, 2)
         self.command("restore", table.name, "--version", "1")
         self.assertTrue(calls[2](EVERY_TYPE, 2).skipped)
+
+    def test_a_change_of_another_field_is_no_repeat(self) -> None:
+        table = self.new_table(pa.table({"id": [1], "box": [{"w": 1, "h": 1}]}).schema)
+        wide, high = (pa.table({"id": [1], "box": [{name: 5}]}) for name in "wh")
+        table.merge(wide, "id", app="job", epoch=1)
+        self.assertTrue(table.merge(wide, "id", app="job", epoch=1).skipped)
+        self.assertRaisesRegex(ledgerline.ConflictError, "no repeat", table.merge, high, "id", app="job", epoch=1)
+
+    @unittest.expectedFailure  # journal/bugs/other-batch-under-a-used-epoch-was-skipped.md
+    def test_other_rows_are_no_repeat_after_a_rename(self) -> None:
+        table = self.new_table(pa.table({"id": [1], "n": [1]}).schema)
+        table.append(pa.table({"id": [1]}), app="job", epoch=1)
+        self.http("PATCH", table.name, {"changeColumns": {"rename": {"n": "count"}}})
+        self.assertRaises(ledgerline.ConflictError, table.append, pa.table({"id": [2]}), app="job", epoch=1)
+
+    def test_a_repeat_may_have_nested_times_that_python_cannot_hold(self) -> None:
+        def rows(day: int, micros: int) -> pa.Table:
+            box = pa.array([{"day": day}], pa.struct([("day", pa.date32())]))
+            return pa.table({"box": box, "times": pa.array([[micros]], pa.list_(pa.timestamp("us", "UTC")))})
+
+        day, micros = -719_528, 2**58
+        table = self.new_table(rows(day, micros).schema)
+        table.append(rows(day, micros), app="job", epoch=1)
+        self.assertTrue(table.append(rows(day, micros), app="job", epoch=1).skipped)
+        for other in (rows(day + 1, micros), rows(day, micros + 1)):
+            self.assertRaisesRegex(ledgerline.ConflictError, "other rows", table.append, other, app="job", epoch=1)
 
     def test_a_worker_follows_no_link(self) -> None:
         table = self.filled()

@@ -4,6 +4,7 @@ import copy
 import math
 import pickle
 import random
+import unittest
 from datetime import date, datetime
 from decimal import Decimal
 from typing import Any
@@ -127,6 +128,21 @@ class FiltersTest(rig.Cluster):
             except (ledgerline.BadRequestError, pl.exceptions.ComputeError) as refusal:
                 self.assertIn("what it means for a null", str(refusal), wanted)
                 self.assertRegex(str(wanted), r"(?s)is_in.*not\(\)")
+
+    def test_polars_may_compare_tests_and_ask_whether_they_are_null(self) -> None:
+        own, big, listed = pl.DataFrame(self.rows), pl.col("x") > 1, pl.col("n").is_in([1, 7])
+        frame = pl.scan_pyarrow_dataset(self.scan.to_dataset())
+        for wanted in (big != pl.col("flag"), big == (pl.col("n") < 7), big.is_null(), (~big).is_not_null()):
+            expected = own.select("id", passes=wanted).filter("passes")["id"].to_list()
+            self.assertEqual(ids_of(frame, wanted), expected, wanted)
+        for wanted in (listed.is_null(), listed != pl.col("flag")):
+            with self.assertRaisesRegex((ledgerline.BadRequestError, pl.exceptions.ComputeError), "to_polars"):
+                ids_of(frame, wanted)
+
+    @unittest.expectedFailure  # journal/filters-of-other-libraries.md
+    def test_polars_may_give_a_constant_beside_nulls(self) -> None:
+        frame = pl.scan_pyarrow_dataset(self.scan.to_dataset())
+        self.assertEqual(frame.filter((pl.col("id") > 2) | pl.lit(True)).collect().height, len(self.rows))
 
     def test_a_filtered_dataset_keeps_its_filter_and_arrows_rules_wherever_it_goes(self) -> None:
         wanted = (pc.field("x") > 0) & (pc.field("n") != 7)

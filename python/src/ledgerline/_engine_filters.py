@@ -114,6 +114,12 @@ class _Spelling(NamedTuple):
                 function in OPERATORS
             ):
                 return _compared(getattr(pc, function), left, right)
+            case Call(function, [left, right]) if function in OPERATORS:
+                return getattr(pc, function)(self.of(left), self.of(right))
+            case Call("is_valid", [Call() as test]) if _has_one_reading(test):
+                return self.of(test).is_valid()
+            case Call("is_null", [Call() as test, _]) if _has_one_reading(test):
+                return self.of(test).is_null()
         raise _not_understood(self.remedy)
 
     def _among(self, column: Reference, values: pa.Array) -> Any:
@@ -126,6 +132,13 @@ class _Spelling(NamedTuple):
         if any(value is not None and math.isnan(value) for value in listed):
             found |= subject.is_valid() & subject.is_nan()
         return found if values.null_count or self.lists_take_nulls else pc.if_else(subject.is_valid(), found, _NULL)
+
+
+def _has_one_reading(node: Node) -> bool:
+    """Readings differ in what they take for null, so a test for null of such a node lies between none of them."""
+    if isinstance(node, Call):
+        return node.function != "is_in" and all(map(_has_one_reading, node.arguments))
+    return not isinstance(node, pa.BooleanScalar)
 
 
 def _between(node: Node, least: _Spelling, most: _Spelling) -> RowFilter:

@@ -44,14 +44,19 @@ class UsedEpoch:
         self._require_repeat(differs)
 
     def skip_change(self, operation: str, fingerprint: str) -> int:
-        """Returns the table's version. The table keeps the fingerprint of an app's last epoch alone."""
+        """Returns the table's version. An app's last fingerprint outlasts the commit that brought it."""
+
+        def differs(then: dict[str, Any]) -> bool:
+            commit = self._commits(then["version"] + 1, 1)[0]
+            return bool(commit["operation"] != operation or commit.get("fingerprint", fingerprint) != fingerprint)
+
         # Only the coordinator knows whose epoch it is.
         version = self._probe(None)
         is_last = self.epoch == self._last_in(self.now)
         if is_last and not (self._is_last(fingerprint) or self._is_last("none")):
             if self._last_in(self.routes.describe()) == self.epoch:
                 raise self._refusal(f"got another change under the epoch {self.epoch} of {self.app}")
-        self._require_repeat(lambda then: self._commits(then["version"] + 1, 1)[0]["operation"] != operation)
+        self._require_repeat(differs)
         return version
 
     def _probe(self, fingerprint: str | None) -> int:

@@ -16,27 +16,25 @@ _BYTES = pa.large_binary()
 def fingerprint(statement: object, rows: pa.Table | None) -> str:
     digest = hashlib.sha256(json.dumps(statement, sort_keys=True).encode())
     if rows is not None and rows.num_rows and rows.num_columns:
-        texts = pa.chunked_array([_spelled(batch.to_struct_array()) for batch in rows.to_batches()], _BYTES)
+        texts = pa.chunked_array([_members(batch.to_struct_array(), b"") for batch in rows.to_batches()], _BYTES)
         digest.update(json.dumps(sorted(name.lower() for name in rows.column_names)).encode())
         ordered = texts.combine_chunks().sort()
         digest.update(ordered.buffers()[2].slice(0, ordered.total_values_length))
     return digest.hexdigest()[:32]
 
 
-def _spelled(values: pa.Array) -> pa.Array:
+def spelled(values: pa.Array) -> pa.Array:
     """Each value as bytes that no other has, and that begin with their length."""
     values = decoded(values)
     if isinstance(values.type, pa.BaseExtensionType):
-        return _spelled(values.storage)
+        return spelled(values.storage)
     if pa.types.is_map(values.type):
         values = values.view(pa.list_(values.type.field(0)))
     kind = values.type
     if pa.types.is_struct(kind):
-        members = sorted(zip(kind, values.flatten(), strict=True), key=lambda each: each[0].name.lower())
-        empty = pc.if_else(values.is_valid(), pa.scalar(b"", _BYTES), None)
-        content = _joined(empty, *(_spelled(member) for _, member in members))
+        content = _members(values, json.dumps(sorted(field.name.lower() for field in kind)).encode())
     elif is_list(kind):
-        lists = pa.ListArray.from_arrays(offsets_of(values), _spelled(values.flatten()), mask=values.is_null())
+        lists = pa.ListArray.from_arrays(offsets_of(values), spelled(values.flatten()), mask=values.is_null())
         content = pc.binary_join(lists, pa.scalar(b"", _BYTES))
     elif is_text(kind) or is_bytes(kind):
         content = values.cast(_BYTES)
@@ -52,6 +50,12 @@ def _spelled(values: pa.Array) -> pa.Array:
         content = content.cast(_BYTES)
     lengths = pc.binary_length(content).cast(pa.large_string()).cast(_BYTES)
     return _joined(lengths, pa.scalar(b":", _BYTES), content).fill_null(b"~")
+
+
+def _members(structs: pa.StructArray, heading: bytes) -> pa.Array:
+    members = sorted(zip(structs.type, structs.flatten(), strict=True), key=lambda each: each[0].name.lower())
+    start = pc.if_else(structs.is_valid(), pa.scalar(heading, _BYTES), None)
+    return _joined(start, *(spelled(member) for _, member in members))
 
 
 def _joined(*parts: pa.Array | pa.Scalar) -> pa.Array:

@@ -2,10 +2,12 @@ package dev.ledgerline.delta;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
@@ -15,9 +17,12 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.delta.folder.ParquetFolder;
 import dev.ledgerline.delta.importer.FileImport;
+import dev.ledgerline.delta.importer.FileSource;
 import dev.ledgerline.parquet.HiveFolders;
 import dev.ledgerline.s3.S3Server;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders that real writers have made. Spark's reading of them is the judge. */
 class FolderImportTest {
@@ -215,6 +221,88 @@ class FolderImportTest {
             Files.createSymbolicLink(lake.resolve("linked"), Path.of(inner.location()));
             assertThatThrownBy(() -> source(lake).forEachFile(file -> {})).hasMessageContaining("part of a");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNameThatIsUsedAgainChangesNoVersionEvenWithoutCopies(boolean onS3) throws IOException {
+        write("a", "SELECT 1 AS id");
+        write("b", "SELECT 2000 AS id, 'x' AS note");
+        Store all = Stores.open(
+                onS3 ? S3Server.shared().newLocation() : folder.resolve("all").toString());
+        Store source = all.under("lake");
+        Store table = all.under("store").under(Workspace.TABLE);
+        source.create("part-0.parquet", bytesIn("a"));
+        try (Workspace own = new Workspace(folder, all.under("store"))) {
+            assertThat(own.importWithoutCopies(own.folder(source)).copies()).isOne();
+            List<String> planned = List.copyOf(own.files().keySet());
+
+            if (onS3) {
+                source.delete(List.of("part-0.parquet"));
+                source.create("part-0.parquet", bytesIn("b"));
+            } else {
+                Files.write(
+                        Path.of(source.location(), "part-0.parquet"),
+                        bytesIn("b").array());
+            }
+            assertThat(own.files().values()).noneMatch(file -> file.hasNonNull("root"));
+            assertThat(planned).map(table::read).containsExactly(bytesIn("a").array());
+
+            assertThat(own.importWithoutCopies(own.folder(source)).copies()).isOne();
+            assertThat(planned).map(table::read).containsExactly(bytesIn("a").array());
+            assertThat(own.files().keySet())
+                    .map(table::read)
+                    .containsExactly(bytesIn("b").array());
+            assertThat(own.importWithoutCopies(own.folder(source)).adds()).isZero();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "link-counts-as-a-change", failsWith = "the adds after a link")
+    void aLinkToAFileIsNoChange() throws IOException {
+        write("_a", "SELECT 1 AS id");
+        Path file = Files.write(lake.resolve("one.parquet"), bytesIn("_a").array());
+        importLake();
+
+        Files.createLink(folder.resolve("link"), file);
+
+        assertThat(importLake().adds()).as("the adds after a link").isZero();
+    }
+
+    @Test
+    @KnownBug(value = "link-counts-as-a-change", failsWith = "an import whose files another has linked")
+    void anImportOutlastsTheLinksThatAnotherMakes() {
+        write("", "SELECT 1 AS id");
+        try (Workspace other = new Workspace(folder.resolve("other"))) {
+            assertThatCode(() -> workspace.importFrom(source(lake), phase -> {
+                        if (phase.startsWith("Securing")) {
+                            other.importWithoutCopies(source(lake));
+                        }
+                    }))
+                    .as("an import whose files another has linked")
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void anImportWithoutCopiesOutlastsLinksThatAreMadeBeforeItReadsTheFooters() {
+        write("", "SELECT 1 AS id");
+        FileSource plain = source(lake);
+        AtomicInteger looks = new AtomicInteger();
+        try (Workspace other = new Workspace(folder.resolve("other"))) {
+            // It is first asked this when it has just taken the file's times.
+            InvocationHandler overtaken = (proxy, method, arguments) -> {
+                if (method.getName().equals("mayWriteAgain") && looks.getAndIncrement() == 0) {
+                    other.importWithoutCopies(source(lake));
+                }
+                return method.invoke(plain, arguments);
+            };
+            workspace.importWithoutCopies((FileSource)
+                    Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {FileSource.class}, overtaken));
+            assertThat(other.files()).hasSize(1);
+        }
+
+        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
     }
 
     @Test

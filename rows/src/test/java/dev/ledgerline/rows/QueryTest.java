@@ -73,7 +73,7 @@ class QueryTest {
                 "to_microseconds(750)",
                 "[{'a': to_microseconds(1999)}]",
                 "-to_seconds(1)",
-                "to_hours(2000)",
+                "(to_microseconds(750), 2)",
                 "TIMETZ '08:00:00+02'")) {
             try (Query query = cluster.rows.query("SELECT " + value + " AS took", At.newest())) {
                 assertThatThrownBy(() -> query.writeParquet(OutputStream.nullOutputStream()))
@@ -89,6 +89,18 @@ class QueryTest {
         String spelled = "SELECT took::VARCHAR FROM (%s)";
         assertThat(model.list(spelled.formatted("FROM '" + folder + "/took.parquet'"), row -> row.getString(1)))
                 .isEqualTo(model.list(spelled.formatted(sql), row -> row.getString(1)));
+    }
+
+    @Test
+    void aParquetFileHoldsDurationsOfMoreThanADay(@TempDir Path folder) throws IOException {
+        String sql = "SELECT to_hours(36) AS a, [to_hours(2000)] AS b, (INTERVAL 1 DAY, 2) AS c";
+        try (Query query = cluster.rows.query(sql, At.newest());
+                OutputStream out = Files.newOutputStream(folder.resolve("took.parquet"))) {
+            query.writeParquet(out);
+        }
+        assertThat(model.list(
+                        "SELECT concat_ws(' / ', a, b[1]) FROM '" + folder + "/took.parquet'", row -> row.getString(1)))
+                .containsExactly("1 day 12:00:00 / 83 days 08:00:00");
     }
 
     @Test

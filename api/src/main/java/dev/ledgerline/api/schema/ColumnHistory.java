@@ -54,12 +54,13 @@ public record ColumnHistory(
         lateIds = List.copyOf(lateIds);
     }
 
-    ColumnHistory widening(List<Integer> ids) {
-        List<Integer> all = Stream.concat(widenedIds.stream(), ids.stream())
+    /** With what must be known of an earlier owner's files once no root tells it. */
+    ColumnHistory recovered(boolean hadMapping, List<Integer> widened) {
+        List<Integer> all = Stream.concat(widenedIds.stream(), widened.stream())
                 .distinct()
                 .sorted()
                 .toList();
-        return new ColumnHistory(revision, cameWithMapping, droppedKeys, dropped, formerNames, all, lateIds);
+        return new ColumnHistory(revision, hadMapping, droppedKeys, dropped, formerNames, all, lateIds);
     }
 
     public List<Dropped> droppedFrom(int parentId) {

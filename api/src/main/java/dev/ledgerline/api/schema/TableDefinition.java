@@ -353,7 +353,7 @@ public record TableDefinition(
                 keyRetention,
                 null,
                 properties,
-                numbers().with(history().widening(widened)),
+                numbers().with(history().recovered(cameWithMapping(), widened)),
                 indexColumns,
                 keyColumns);
     }

@@ -220,7 +220,8 @@ public sealed interface Entry {
                     knownKind(),
                     guarded,
                     effect == null ? null : new CommitEffect(effect.revived, effect.marked, effect.restated),
-                    null);
+                    null,
+                    epoch == null ? null : epoch.fingerprint());
         }
     }
 

@@ -130,6 +130,7 @@ final class CommitHistory {
                         CommitKind.CREATE,
                         false,
                         CommitEffect.NONE,
+                        null,
                         null)
                 .withTime(Instant.ofEpochMilli(table.versions().creationMillis(head.createdSlot(), loggedMillis)));
     }

@@ -245,6 +245,7 @@ public final class FileImport {
     private void readFooter(File file) {
         ForeignFooter footer = files.reading(
                 file,
+                mayStay(file.path()),
                 bytes -> new ForeignFooter(bytes, column -> file.partitionValues().keySet().stream()
                         .anyMatch(column::equalsIgnoreCase)));
         if (file.rows() >= 0 && file.rows() != footer.rows()) {

@@ -62,6 +62,11 @@ public record SourceFiles(FileSource source) {
     }
 
     public <T> T reading(File file, Function<FileBytes, T> reader) {
+        return reading(file, false, reader);
+    }
+
+    /** @param mayBeLinked whether a link will do for it, which an overlapping import may have just made */
+    <T> T reading(File file, boolean mayBeLinked, Function<FileBytes, T> reader) {
         if (source.root().isRemote()) {
             try {
                 return reader.apply(FileBytes.of(source.root(), file.path(), file.size()));
@@ -69,7 +74,11 @@ public record SourceFiles(FileSource source) {
                 throw changed(file);
             }
         }
-        requireUnchanged(file);
+        if (mayBeLinked) {
+            requireUnmodified(file);
+        } else {
+            requireUnchanged(file);
+        }
         // Readers follow symbolic links, which a store does not.
         return FileBytes.reading(Path.of(locationOf(file)), locationOf(file), reader);
     }

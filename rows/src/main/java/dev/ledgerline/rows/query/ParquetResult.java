@@ -18,15 +18,22 @@ final class ParquetResult {
     private static final Pattern ROUGH =
             Pattern.compile("\\b(INTERVAL|TIME WITH TIME ZONE|TIMETZ|TIME_NS)(?=$|[,)\\[])");
 
+    private record Column(String name, String type) {
+        /** 36 hours come back as a day and a half, which is equal. A time of day would be cast to what came back. */
+        String compared() {
+            boolean hasOnlyDurations = ROUGH.matcher(type).results().allMatch(found -> found.group()
+                    .equals("INTERVAL"));
+            return Sql.name(name) + (hasOnlyDurations ? "" : "::VARCHAR");
+        }
+    }
+
     private ParquetResult() {}
 
     /** Refuses a result that would not be read back as it is. */
     static void write(Engine engine, String sql, Path target) {
         String select = withDecimals(engine, sql);
-        List<String> rough = engine
-                .columnsOf(select, (name, type) -> ROUGH.matcher(type).find() ? List.of(name) : List.<String>of())
-                .stream()
-                .flatMap(List::stream)
+        List<Column> rough = engine.columnsOf(select, Column::new).stream()
+                .filter(column -> ROUGH.matcher(column.type()).find())
                 .toList();
         String copy = "COPY (%s) TO %s (FORMAT parquet, COMPRESSION snappy)";
         if (rough.isEmpty()) {
@@ -37,14 +44,14 @@ final class ParquetResult {
         try {
             engine.execute(copy.formatted("FROM " + rows, Sql.text(target.toString())));
         } catch (LedgerlineException e) {
-            throw e.detail().contains("negative interval") ? refusal(String.join("' or '", rough)) : e;
+            List<String> names = rough.stream().map(Column::name).toList();
+            throw e.detail().contains("negative interval") ? refusal(String.join("' or '", names)) : e;
         }
         String written = "read_parquet(" + engine.fileList(List.of(target)) + ", hive_partitioning = false)";
-        for (String column : rough) {
-            String changed =
-                    "SELECT count(*) FROM (SELECT %1$s::VARCHAR FROM %2$s EXCEPT SELECT %1$s::VARCHAR FROM %3$s)";
-            if (engine.number(changed.formatted(Sql.name(column), rows, written)) > 0) {
-                throw refusal(column);
+        for (Column column : rough) {
+            String changed = "SELECT count(*) FROM (SELECT %1$s FROM %2$s EXCEPT SELECT %1$s FROM %3$s)";
+            if (engine.number(changed.formatted(column.compared(), rows, written)) > 0) {
+                throw refusal(column.name());
             }
         }
     }
