@@ -167,9 +167,10 @@ These continue [the first three](../docs/spark.md#transactions). A feed of chang
    `.rdd`, `observe()`, `explain()` and `cache()` count as collecting; `show`, `count` and time travel do not. Repeat the read after such a conflict.
    A plain append of keys that were found absent still follows rule 2.
 6. **After it has copied rows of the target** to files, another table or a SQL variable, also by a stream or from collected rows, rule 5 guards the statements that read that copy against other writers' commits.
-   All databases and other catalogs' tables count as one place. After it has collected whole rows, any file or such table may be a copy that Spark did not see, so others' updates and deletes of those rows stop a `MERGE` or `UPDATE` that reads one.
+   All databases and other catalogs' tables count as one place. After it has collected whole rows, any file or such table may be a copy that Spark did not see, so others' updates and deletes of those rows stop a `MERGE` or `UPDATE` that reads one directly. [Other uses of it are unguarded](bugs/spark-unseen-copy-undid-a-delete.md).
    A copy by time travel counts from the version that was then the newest.
 7. **Once it has taken rows of a table out**, as in rules 5 and 6, its overwrites and `BY SOURCE` merges conflict with others' commits, since the oldest such read, that add or delete rows in what they replace. Packing does not count.
    A read stops counting when it is repeated after a refusal, or its known copy is made anew. A fresh read beside other sources, such as files, literals or time travel, lifts nothing.
-   Under `serializable`, any other `DELETE`, `UPDATE` or `MERGE` conflicts likewise if it would rewrite a file that those commits have brought. Appends do not stop a plain upsert.
+   Under `serializable`, any other `DELETE`, `UPDATE` or `MERGE` conflicts likewise if it would rewrite a file that those commits have brought. Appends do not stop a plain upsert, which matches by equal columns and has no `NOT IN` list of collected values.
+   A `MERGE` that inserts then also conflicts with others' updates and deletes in any file that its condition allows, whatever its source's keys.
    On a `serializable` table, an overwrite or `BY SOURCE` merge with a source besides its target must state a `readVersion` or `none`, or gets `bad_request`. Elsewhere, nothing but a `readVersion` guards a copy that another application made.

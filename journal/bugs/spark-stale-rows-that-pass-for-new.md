@@ -6,7 +6,7 @@ if one application does both steps. `StaleRowsTest` has all eight. Near E4 and E
 An overwrite from collected literals is refused by [the rule on overwrites](../spark-overwrite-rule.md), and so is its typed twin. See `OverwriteRuleTest.afterACollectNoOtherSourceUndoesAnAppend`.
 
 So is an overwrite or a `BY SOURCE` merge that filters its own target by a collected value, as in `WHERE id <= 7`. See `OverwriteRuleTest.aComparisonWithACollectedValueUndoesNoAppend`.
-Under `serializable`, no literal of a `DELETE`, `UPDATE` or `MERGE` undoes a later write either (`CollectedValuesTest`), and such a table demands a version of a `BY SOURCE` merge as of an overwrite. A model reviewer found those three gaps.
+Under `serializable`, no literal of a `DELETE`, `UPDATE` or `MERGE` undoes a later write either (`CollectedValuesTest`), and such a table demands a version of a `BY SOURCE` merge as of an overwrite. A model reviewer found those three gaps, and a model tester [two more](spark-serializable-merge-undid-a-write.md).
 
 **Limits.** Without a `readVersion`, these count as plain values, as the manual's rules say:
 

@@ -1,6 +1,6 @@
 # An upsert from the program's own copy brought back a deleted row
 
-Fixed.
+Fixed for a `MERGE` or `UPDATE` that reads the copy itself. Open for other uses of a copy that the program stored without Spark.
 
 **Found by** a model tester.
 
@@ -13,3 +13,11 @@ Fixed.
 **Test.** `StaleRowsTest.aCopyThatTheProgramStoredByItselfUndoesNoDelete` and `norDoesOneInAnotherSystem`.
 
 **Cost.** The twin that merges a supplier's file after such a collect and another's change must read again or say `none`.
+
+**Open.** A second model tester found these with a copy through pandas, at the default isolation. 0.5.0 has them too.
+
+- `DELETE … WHERE id NOT IN (SELECT id FROM copy)` removes another's later append. The check of unseen copies passes over deletes, and over appends.
+- An upsert from a staging table or folder that Spark filled from the copy brings back a row that another has deleted. What Spark has filled counts as known, whatever it was filled from.
+- An upsert from the copy undoes the program's own `DELETE`. This was seen once, and has no test.
+
+The first two are the expected failures of `HandMadeCopiesTest`. No fix was tried: each would be one more guess about where rows came from, and such guesses have left gaps before. A `readVersion` guards all three.

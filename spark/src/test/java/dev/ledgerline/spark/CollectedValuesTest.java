@@ -70,6 +70,36 @@ class CollectedValuesTest extends OnSpark {
                 () -> assertRefused(table, () -> sql(statement.formatted(table))));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t.part = s.part AND t.id NOT IN (1, 3, 7)", "t.id > s.id"})
+    void aMergeThatIsNoPlainUpsertChangesNoAppendedRow(String condition) throws Exception {
+        String table = serializable(false);
+        assertThat(ids(table)).containsExactly(1, 3, 7, 7);
+        appendOutside(table, 99, "d");
+
+        assertRefused(
+                table,
+                () -> sql("MERGE INTO " + table + " t USING (SELECT 7 id, 'd' part) s ON " + condition
+                        + " WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WHEN MATCHED THEN UPDATE SET *, false", "WHEN MATCHED THEN UPDATE SET *, true", "'', false"})
+    void aMergeBringsBackNoDeletedRowUntilTheProgramHasReadAgain(String update, boolean hasVectors) throws Exception {
+        String table = serializable(hasVectors);
+        String merge =
+                "MERGE INTO %s t USING (SELECT 3 id, 'c' part) s ON t.id = s.id %s WHEN NOT MATCHED THEN INSERT *"
+                        .formatted(table, update);
+        assertThat(ids(table)).contains(3);
+        product.output("delete", clientOf(table).name(), "--where", "id = 3");
+
+        assertRefused(table, () -> sql(merge));
+
+        assertThat(ids(table)).doesNotContain(3);
+        sql(merge);
+        assertThat(ids(table)).contains(3);
+    }
+
     @Test
     void otherRowsCanBeChangedAndAnUpsertPassesAnAppend() throws Exception {
         String table = serializable(false);

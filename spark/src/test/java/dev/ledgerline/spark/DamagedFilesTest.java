@@ -76,7 +76,7 @@ class DamagedFilesTest extends OnSpark {
     }
 
     @Test
-    void aLargeRegisteredFileIsTestedAlsoWhereItIsReadInParts() throws IOException {
+    void aLargeRegisteredFileIsTestedWhicheverOfItsRowsAreRead() throws IOException {
         sql("CREATE TABLE ledger.large_registered (amount BIGINT)");
         Path written = FOLDER.resolve("large");
         spark.sql("SELECT if(id = 1000000, %dL, xxhash64(id)) amount FROM range(0, 1200000, 1, 1)".formatted(AMOUNT))
@@ -101,6 +101,9 @@ class DamagedFilesTest extends OnSpark {
         flip(file, "page");
 
         Jobs.withSetting("spark.sql.files.maxPartitionBytes", "4m", () -> assertThatThrownBy(() -> number(query))
+                .hasStackTraceContaining(file + " is damaged: its crc32c is"));
+        Jobs.withSetting("spark.sql.files.maxPartitionBytes", "4m", () -> assertThatThrownBy(
+                        () -> spark.table("ledger.large_registered").tail(1))
                 .hasStackTraceContaining(file + " is damaged: its crc32c is"));
     }
 

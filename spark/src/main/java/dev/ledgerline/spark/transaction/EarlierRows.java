@@ -282,11 +282,21 @@ final class EarlierRows {
      */
     void requireUntaken(FileSelection files, boolean isUpsert) {
         for (TableMemory.Held held : looks) {
-            Changes unseen = isUpsert
-                    ? Changes.since(held.completeUntil, table, commit -> !Changes.isAppend(commit) && !isOwn(commit))
-                    : unseenBy(held);
-            requireUnreached(held, unseen, files, null);
+            requireUnreached(held, isUpsert ? revisionsByOthers(held) : unseenBy(held), files, null);
         }
+    }
+
+    /** @param where the files in which others' commits count. Null is all */
+    void requireOnlyAppendedTo(@Nullable String where) {
+        for (TableMemory.Held held : looks) {
+            if (revisionsByOthers(held).mayTouch(where, FileGroups.ALL)) {
+                throw refusal(held.look());
+            }
+        }
+    }
+
+    private Changes revisionsByOthers(TableMemory.Held held) {
+        return Changes.since(held.completeUntil, table, commit -> !Changes.isAppend(commit) && !isOwn(commit));
     }
 
     /** @param read the files in which the unseen commits count. Null is all */

@@ -41,6 +41,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         if (scan != null) {
             if (table.insertOnlyMerge().isPresent()) {
                 requireUnchangedSinceUnseenCopy();
+                requireNoRowsGone(scan.where());
             }
             earlier.requireUnchangedByOthers().requireUnrevised(FileGroups.ALL).letThrough();
         } else if (isolation.isSerializable()) {
@@ -115,6 +116,9 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         if (!operation.equals("delete")) {
             requireUnchangedSinceUnseenCopy();
         }
+        if (RunningStatement.insertsUnmatchedRows()) {
+            requireNoRowsGone(files == null ? null : files.where());
+        }
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
         if (!goesByKeys || !operation.equals("delete")) {
             earlier.requireUnrevised(
@@ -159,10 +163,23 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
      */
     private void requireNoNewerRows(FileSelection files) {
         if (isolation.isSerializable()) {
-            takenOut(files.table()).requireUntaken(files, RunningStatement.onlyUpdatesAndInserts());
-        } else if (isolation.followsEarlierReads()) {
+            boolean isUpsert = RunningStatement.onlyUpdatesAndInserts() && RunningStatement.touchesOnlyEqualKeys();
+            takenOut(files.table()).requireUntaken(files, isUpsert);
+        }
+        if (isolation.followsEarlierReads()) {
             EarlierRows.behindListOfValuesToKeep(files.table(), RunningStatement.columnsWithValuesToKeep())
                     .requireUnreached(files, null, false);
+        }
+    }
+
+    /**
+     * For a MERGE that inserts. Its literals may be of a row that another has deleted, which no present file shows.
+     *
+     * @param where the files in which it looks for matches. Null is all
+     */
+    private void requireNoRowsGone(@Nullable String where) {
+        if (isolation.isSerializable()) {
+            takenOut(table.ref()).requireOnlyAppendedTo(where);
         }
     }
 
