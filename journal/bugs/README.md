@@ -69,7 +69,9 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 The [known issues](../../README.md#known-issues) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
+- [An upsert from the program's own copy brought back a deleted row](spark-unseen-copy-undid-a-delete.md)
 - [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
+- [Another batch under a used epoch was skipped](other-batch-under-a-used-epoch-was-skipped.md)
 - [A path that Delta uses again changes the earlier versions of its imported table](delta-reuses-a-path.md)
 - [A large merge in a bucket can be confirmed without a file that went after its result](large-merge-misses-a-scattered-file.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
@@ -82,6 +84,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A late write outlives an erasure](late-write-outlives-an-erasure.md)
 - [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
 - [Iceberg's readers give a damaged file's values](icebergs-readers-test-no-checksum.md)
+- [Spark and Trino did not test the `crc32c` of a large file](large-files-went-unchecked.md)
 - [A column that Delta's files have and its table lacks shows once it is added](deltas-extra-column.md)
 - [Files with a column's new name were read as null, or hidden by keys](misnamed-files-were-read-as-null.md)
 - [PyIceberg's filters gave wrong rows through manifests](pyiceberg-filters-through-manifests.md)
@@ -97,6 +100,8 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
 - [`erase` starves beside updates of other rows](erase-starves-beside-updates.md)
 - [A fold's claim outlives the work](folds-claim-outlives-its-process.md)
+- [Spark refuses three jobs that 0.5.0 ran, with no other writer](spark-harmless-jobs-are-refused.md)
+- [A hard link to a folder's file counts as a change of it](link-counts-as-a-change.md)
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
@@ -195,7 +200,6 @@ None of these has a test. They come on top of the known issues that have no link
 - [An import of a table's subfolder brought deleted rows back](import-of-a-subfolder-revived-rows.md)
 - [After a killed import, a renamed new column was null in some files](killed-import-left-a-copy-with-old-names.md)
 - [With a lag, a load went back behind another engine's](lagging-loads-went-back-between-clients.md)
-- [Spark and Trino did not test the `crc32c` of a large file](large-files-went-unchecked.md)
 - [A late fence took a lost one's place, and acknowledged commits vanished](late-fence-replaced-a-lost-one.md)
 - [A late slot lengthened the retention of the version before it](late-slot-lengthens-a-retention.md)
 - [An imported folder's files could change under the table](linked-file-is-written-into.md)
@@ -209,7 +213,6 @@ None of these has a test. They come on top of the known issues that have no link
 - [A backup by 0.4.0's command was confirmed although `--drop-earlier` had deleted its files](old-backup-amid-a-drop.md)
 - [One Iceberg load of a table with a long schema filled the store](one-manifest-for-each-file.md)
 - [One of two coordinators ended its healthy peer's tenure](one-of-two-ended-a-healthy-tenure.md)
-- [Another batch under a used epoch was skipped](other-batch-under-a-used-epoch-was-skipped.md)
 - [A slow import overwrote a file of another import's version](overtaken-import-replaced-a-file.md)
 - [A merge from pandas cleared the fields that some rows left out](pandas-merge-cleared-fields.md)
 - [`query`'s Parquet output cut durations to milliseconds](parquet-output-cut-durations.md)
@@ -243,7 +246,7 @@ None of these has a test. They come on top of the known issues that have no link
 - [Spark's `RENAME TO` moved a table out of its namespace](spark-rename-left-its-namespace.md)
 - [After a failed `saveAsTable`, `REPLACE TABLE` kept old rows](spark-replace-table-kept-old-rows.md)
 - [After `ADD JAR`, a dynamic overwrite emptied the other partitions](spark-second-session-emptied-partitions.md)
-- [An upsert from the program's own copy brought back a deleted row](spark-unseen-copy-undid-a-delete.md)
+- [Under `serializable`, a Spark `MERGE` of collected values undid another's write](spark-serializable-merge-undid-a-write.md)
 - [Python's changes of rows ran on columns that had been changed](statement-ran-on-changed-columns.md)
 - [A team's credentials could not run `verify --data` on a table with keys](team-could-not-verify-its-keys.md)
 - [Through manifests, Trino found no rows by a widened column](trino-probed-bloom-filters-of-widened-columns.md)
