@@ -19,3 +19,5 @@ A model tester then found that `verify` named such damage and left it, until the
 **Test** `SlotCopiesTest.soIsOneThatOnlyAFenceFollows` and the four after it, and `ChangedStoreSimulationTest`. The fault check again takes the last slot whatever follows it, and now damages every third.
 
 **Cost** One listing when a reading fails on a slot.
+
+**The fix slowed reads on a slow store at first.** The look for copies beyond the end of the log asked twice for each slot, and `SlowLogTest`'s p99 rose from 3.2 to 4.4 s, as followers put back slots that were only on their way. That look asks once again, since the reading that follows finds any damage.

@@ -216,7 +216,7 @@ public final class LogCheck {
         together(reach.lastCopies().stream()
                 .filter(copy -> copy.slot() > end.slot())
                 .<Runnable>map(copy -> () -> {
-                    if (!repair.mend(copy)) {
+                    if (!repair.mendIfAbsent(copy)) {
                         requireUnlessFenced(copy.sent().slotId(), copy.ordinal());
                     }
                 })

@@ -35,11 +35,18 @@ record SlotRepair(Storage storage, Log log) {
         return log.holds(copy.sent().slotId()) || mendWhole(copy);
     }
 
+    /** The same for a slot that the caller has yet to read, and so will find any damage in. It may only be on its way. */
+    boolean mendIfAbsent(SlotCopy copy) {
+        return log.isStored(copy.slot()) || !belongsInLog(copy) || putBack(copy);
+    }
+
     /** The same, also for damage deep in a long slot. */
     boolean mendWhole(SlotCopy copy) {
-        if (!isLacking(copy)) {
-            return true;
-        } else if (!log.holdsOrHasPassed(copy.confirmed().slotId())) {
+        return !isLacking(copy) || putBack(copy);
+    }
+
+    private boolean putBack(SlotCopy copy) {
+        if (!log.holdsOrHasPassed(copy.confirmed().slotId())) {
             return false;
         }
         try {
@@ -70,9 +77,11 @@ record SlotRepair(Storage storage, Log log) {
     }
 
     private boolean isLacking(SlotCopy copy) {
-        return (!log.isStored(copy.slot()) || log.isDamaged(copy.slotName()))
-                && log.listing().isInLog(copy.slotName())
-                && log.floor() <= copy.slot();
+        return (!log.isStored(copy.slot()) || log.isDamaged(copy.slotName())) && belongsInLog(copy);
+    }
+
+    private boolean belongsInLog(SlotCopy copy) {
+        return log.listing().isInLog(copy.slotName()) && log.floor() <= copy.slot();
     }
 
     private void requireObjectsOf(Entry.Commit commit) {
