@@ -16,6 +16,7 @@ A table with 100 properties has no room, and is sampled for each absent file. A 
 
 A model tester broke the first version in four ways. It kept its sample for the term and logged it with any commit, so a folder that was away for a moment, or the removal of lost files, gave `false` for good.
 Filling the default into every create sent 0.5.0's `CREATE OR REPLACE` into a loop. A denied look did not name the remedy. And a merge's second look was a sample of 1,024 everywhere.
+The next version let a table that stated nothing take a commit whose look was denied. A model tester got a commit without its file confirmed during a passing 403, so a denied look now always gets `busy`, with the remedy.
 
 ### What 0.5.0 did, and why it went
 

@@ -87,6 +87,8 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Spark and Trino did not test the `crc32c` of a large file](large-files-went-unchecked.md)
 - [A column that Delta's files have and its table lacks shows once it is added](deltas-extra-column.md)
 - [Files with a column's new name were read as null, or hidden by keys](misnamed-files-were-read-as-null.md)
+- [Two merges through Iceberg that only insert could both insert a key](iceberg-insert-only-merges-race.md)
+- [After an upgrade, a lagging table is still served 0.5.0's manifests](earlier-manifests-outlast-an-upgrade.md)
 - [PyIceberg's filters gave wrong rows through manifests](pyiceberg-filters-through-manifests.md)
 - [Changelogs and streams through manifests gave nothing, and no error](readers-of-changes-through-manifests-were-silent.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
@@ -102,6 +104,8 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [A fold's claim outlives the work](folds-claim-outlives-its-process.md)
 - [Spark refuses three jobs that 0.5.0 ran, with no other writer](spark-harmless-jobs-are-refused.md)
 - [A hard link to a folder's file counts as a change of it](link-counts-as-a-change.md)
+- [Polars shows a refused file as missing, without the cause or the remedy](polars-hides-a-refusals-cause.md)
+- [An unfinished first backup of 0.5.0 can bar all later ones](unfinished-old-backup-bars-later-ones.md)
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
@@ -193,7 +197,6 @@ None of these has a test. They come on top of the known issues that have no link
 - [An Iceberg import applied position deletes of another partition](iceberg-deletes-of-another-partition.md)
 - [A long history of snapshots ended an Iceberg import in an OutOfMemoryError](iceberg-history-exhausted-the-heap.md)
 - [An Iceberg import changed values that differ from their manifest's partition](iceberg-import-overwrote-partition-values.md)
-- [Two merges through Iceberg that only insert could both insert a key](iceberg-insert-only-merges-race.md)
 - [Through Iceberg, a row got the list elements of the rows after it](iceberg-ran-two-level-lists-together.md)
 - [An Iceberg table with its metadata elsewhere was taken for a moved one](iceberg-table-was-taken-for-moved.md)
 - [A folder's import turned a pandas index into nulls](import-lost-a-pandas-index.md)

@@ -16,3 +16,5 @@ Deleting only what an index names was no way: a killed attempt leaves copies tha
 **What is left.** Files that somebody puts into `data/0` or its successors after the first backup, or before a first backup by an earlier release, count as copies.
 
 **Test.** `DropEarlierTest.nothingOfTheEarlierBackupsStaysAndLaterOnesCopyOnlyWhatIsNew` and `aFirstBackupRefusesAFolderWhoseFilesADropCouldTake`.
+
+**The fix left copies at first.** A model tester killed 0.5.0's drop after it had deleted `data/0`. Later drops stopped at that gap and exited with 0, while `data/1` kept its copies. A drop now fails if a low-numbered folder remains, and names it (`DropEarlierTest.copiesBehindAGapInTheNumbersAreNamed`).

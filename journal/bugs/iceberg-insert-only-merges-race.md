@@ -1,6 +1,6 @@
 # Two merges through Iceberg that only insert could both insert a key
 
-Fixed. Listed as J3 and W4.
+Fixed between sessions. Listed as J3 and W4. Open for threads of one session with Iceberg's default `cache-enabled=true`, as a model tester showed: they share one table object, which the quicker merge's commit moves on, so the slower one passes for a blind append. That case has no test.
 
 **Found by** the author, by reading.
 

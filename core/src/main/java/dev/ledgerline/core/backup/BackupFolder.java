@@ -1,5 +1,6 @@
 package dev.ledgerline.core.backup;
 
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
@@ -148,7 +149,20 @@ final class BackupFolder {
         laterGenerations()
                 .filter(other -> other < generation)
                 .forEach(other -> deleteUnder(GENERATIONS + other, name -> true));
+        requireNoCopiesLeft();
         return manifests.size();
+    }
+
+    /** Behind a gap in the numbers, as a killed drop of release 0.5.0 leaves, copies cannot be told from another program's files. */
+    private void requireNoCopiesLeft() {
+        for (String folder : new DataCopies(store).foldersToCome()) {
+            if (!store.list(folder + "/", "", 1).isEmpty()) {
+                throw new LedgerlineException(
+                        ErrorCode.CONFLICT,
+                        "The backup is complete, but " + store.location() + "/" + folder + " may hold copies of the"
+                                + " dropped ones. Delete it, or move it if it is another program's, and run this again.");
+            }
+        }
     }
 
     private void deleteUnder(String folder, Predicate<String> isOwn) {

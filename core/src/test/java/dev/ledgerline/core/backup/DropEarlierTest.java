@@ -68,6 +68,16 @@ class DropEarlierTest {
     }
 
     @Test
+    void copiesBehindAGapInTheNumbersAreNamed() {
+        site.put("backups/t/data/7/a", "a copy, or a user's");
+
+        assertThatThrownBy(() -> node.backUpInto(Site.BACKUPS, DROP)).hasMessageContaining("data/7");
+
+        assertThat(site.names("backups/t/data/")).containsExactly("backups/t/data/7/a");
+        assertThat(site.backedUp()).isEqualTo(node.contents());
+    }
+
+    @Test
     void aCrashAtAnyWriteLeavesAWholeBackupAndARepeatDropsTheRest() {
         for (int writes = 0; ; writes++) {
             try (Site twin = site.fork()) {

@@ -279,7 +279,7 @@ class RequiredFilesTest {
 
         append(1);
         unsettle();
-        assertThat(send(Edit.add("x", SIZE))).isEqualTo(3);
+        assertRefused(ErrorCode.BUSY, () -> send(Edit.add("x", SIZE))).hasMessageContaining("requireFiles=false");
         assertThat(stated()).isNull();
     }
 

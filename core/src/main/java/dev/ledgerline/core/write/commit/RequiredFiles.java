@@ -102,9 +102,6 @@ public final class RequiredFiles {
         } catch (StoreException failure) {
             if (!failure.isDenied()) {
                 throw failure;
-            } else if (statedIn(state) == null) {
-                // Release 0.5.0 served such a table, and nothing has been seen to settle it by.
-                return Look.NONE.await();
             }
             throw new StoreException(
                     failure.detail() + " If coordinators are not to see data files, " + remedy(), failure);
