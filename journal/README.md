@@ -205,6 +205,7 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [Checking the pipeline and the marker](checking-the-pipeline.md)
 - [Checking backups and recoveries from outside](checking-recoveries.md)
 - [Tests that were loosened](loosened-tests.md)
+- [Testing the fixes that followed 0.5.0](testing-the-fixes-after-0.5.0.md)
 
 ## Earlier releases and their figures
 

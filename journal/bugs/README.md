@@ -131,7 +131,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 
 ## Leads
 
-None of these has a test. They come on top of the known issues that have no link.
+None of these has a test. They come on top of the known issues that have no link. [The testers of the latest fixes](../testing-the-fixes-after-0.5.0.md#leads) left more.
 
 | Part | Lead | Evidence |
 | --- | --- | --- |
