@@ -18,6 +18,19 @@ All testers are models that wrote none of the code. Each worked on real processe
 
 The README lists those that are open. Nobody has yet tested [failover by majority](failover-by-majority.md), or the second fixes that these finds led to.
 
+## What the fixes cost together
+
+The main job ran on a machine of its own, three times for each build in turn, with `--profile distant --files 6M --columns 12 --warm-up 30s --duration 45s --fault kill:sequencer@60-70`. Every run had all 7,946 answers right.
+
+| | f8134ace | 387a6848 |
+| --- | --- | --- |
+| Commits before the merge: p50; p99 | 96 to 98; 141 to 147 ms | 97 to 102; 147 to 149 ms |
+| Commits' p99 after it, with the kill | 526 to 567 ms | 572 to 689 ms |
+| The slowest small plan near the kill | 567 to 590 ms | 561 to 752 ms |
+| The merge | 4.0 to 4.4 s | 4.1 to 5.3 s |
+
+The slowest merge ran while the host withheld cores. The job's table takes entries alone, so a large merge of real files is not yet timed.
+
 ## Changed tests
 
 Testers read the changes to existing tests, and found these weaker. All others were as strict.
