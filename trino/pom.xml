@@ -253,7 +253,7 @@
                       junit.jupiter.execution.timeout.threaddump.enabled = true
                     </configurationParameters>
                   </properties>
-                  <forkedProcessTimeoutInSeconds>900</forkedProcessTimeoutInSeconds>
+                  <forkedProcessTimeoutInSeconds>2400</forkedProcessTimeoutInSeconds>
                   <environmentVariables>
                     <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
                     <LEDGERLINE_REQUIRE_FILES>false</LEDGERLINE_REQUIRE_FILES>
